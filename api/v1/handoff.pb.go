@@ -483,6 +483,9 @@ type AttemptMetrics struct {
 	ForwardedFrameCount uint64 `protobuf:"varint,30,opt,name=forwarded_frame_count,json=forwardedFrameCount,proto3" json:"forwarded_frame_count,omitempty"`
 	// Frames for which a queue had no room, or whose delivery the destination did not confirm.
 	DroppedFrameCount uint64 `protobuf:"varint,31,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
+	// Of a completed attempt: the least proven of the VM's NICs on the destination. NETWORK_STATE_BROKEN
+	// means that the guest's unicast frames kept reaching the source, and none the destination.
+	NetworkState NetworkState `protobuf:"varint,80,opt,name=network_state,json=networkState,proto3,enum=drainless.v1.NetworkState" json:"network_state,omitempty"`
 	// The source has begun a DiskImpact.
 	IsDiskImpactMeasured bool `protobuf:"varint,40,opt,name=is_disk_impact_measured,json=isDiskImpactMeasured,proto3" json:"is_disk_impact_measured,omitempty"`
 	// The first part of stop_ns, in which a VMM that pauses by itself had not said so yet.
@@ -626,6 +629,13 @@ func (x *AttemptMetrics) GetDroppedFrameCount() uint64 {
 	return 0
 }
 
+func (x *AttemptMetrics) GetNetworkState() NetworkState {
+	if x != nil {
+		return x.NetworkState
+	}
+	return NetworkState_NETWORK_STATE_UNSPECIFIED
+}
+
 func (x *AttemptMetrics) GetIsDiskImpactMeasured() bool {
 	if x != nil {
 		return x.IsDiskImpactMeasured
@@ -725,7 +735,7 @@ var File_api_v1_handoff_proto protoreflect.FileDescriptor
 
 const file_api_v1_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/handoff.proto\x12\fdrainless.v1\"\xc8\x01\n" +
+	"\x14api/v1/handoff.proto\x12\fdrainless.v1\x1a\x14api/v1/network.proto\"\xc8\x01\n" +
 	"\x0eHandoffOptions\x12-\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x19.drainless.v1.HandoffModeR\x04mode\x12 \n" +
 	"\fmax_pause_ns\x18\x02 \x01(\x03R\n" +
@@ -746,7 +756,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\x12<\n" +
 	"\ffailure_side\x18\n" +
 	" \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\x120\n" +
-	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\x9f\x05\n" +
+	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xe0\x05\n" +
 	"\x0eAttemptMetrics\x12\"\n" +
 	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
 	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
@@ -765,7 +775,8 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\fmax_throttle\x18\f \x01(\x01R\vmaxThrottle\x12\"\n" +
 	"\rround_trip_ns\x18\r \x01(\x03R\vroundTripNs\x122\n" +
 	"\x15forwarded_frame_count\x18\x1e \x01(\x04R\x13forwardedFrameCount\x12.\n" +
-	"\x13dropped_frame_count\x18\x1f \x01(\x04R\x11droppedFrameCount\x125\n" +
+	"\x13dropped_frame_count\x18\x1f \x01(\x04R\x11droppedFrameCount\x12?\n" +
+	"\rnetwork_state\x18P \x01(\x0e2\x1a.drainless.v1.NetworkStateR\fnetworkState\x125\n" +
 	"\x17is_disk_impact_measured\x18( \x01(\bR\x14isDiskImpactMeasured\x12 \n" +
 	"\fself_stop_ns\x18) \x01(\x03R\n" +
 	"selfStopNs\"\xbf\x01\n" +
@@ -824,17 +835,19 @@ var file_api_v1_handoff_proto_goTypes = []any{
 	(*AttemptResult)(nil),  // 5: drainless.v1.AttemptResult
 	(*AttemptMetrics)(nil), // 6: drainless.v1.AttemptMetrics
 	(*DiskImpact)(nil),     // 7: drainless.v1.DiskImpact
+	(NetworkState)(0),      // 8: drainless.v1.NetworkState
 }
 var file_api_v1_handoff_proto_depIdxs = []int32{
 	0, // 0: drainless.v1.HandoffOptions.mode:type_name -> drainless.v1.HandoffMode
 	2, // 1: drainless.v1.AttemptResult.outcome:type_name -> drainless.v1.AttemptOutcome
 	6, // 2: drainless.v1.AttemptResult.metrics:type_name -> drainless.v1.AttemptMetrics
 	3, // 3: drainless.v1.AttemptResult.failure_side:type_name -> drainless.v1.FailureSide
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8, // 4: drainless.v1.AttemptMetrics.network_state:type_name -> drainless.v1.NetworkState
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_handoff_proto_init() }
@@ -842,6 +855,7 @@ func file_api_v1_handoff_proto_init() {
 	if File_api_v1_handoff_proto != nil {
 		return
 	}
+	file_api_v1_network_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

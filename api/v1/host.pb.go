@@ -40,9 +40,11 @@ type Host struct {
 	FailureDomain  string            `protobuf:"bytes,9,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	Labels         map[string]string `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The networks to which it can connect a NIC.
-	Networks    []string `protobuf:"bytes,40,rep,name=networks,proto3" json:"networks,omitempty"`
-	MemoryBytes uint64   `protobuf:"varint,11,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	CpuCount    uint32   `protobuf:"varint,12,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	Networks []string `protobuf:"bytes,40,rep,name=networks,proto3" json:"networks,omitempty"`
+	// Empty while the host is disconnected, and from an agent of the previous release.
+	NetworkStatuses []*NetworkStatus `protobuf:"bytes,80,rep,name=network_statuses,json=networkStatuses,proto3" json:"network_statuses,omitempty"`
+	MemoryBytes     uint64           `protobuf:"varint,11,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	CpuCount        uint32           `protobuf:"varint,12,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
 	// The next three include starting and incoming VMs.
 	UsedMemoryBytes uint64 `protobuf:"varint,13,opt,name=used_memory_bytes,json=usedMemoryBytes,proto3" json:"used_memory_bytes,omitempty"`
 	UsedVcpuCount   uint32 `protobuf:"varint,14,opt,name=used_vcpu_count,json=usedVcpuCount,proto3" json:"used_vcpu_count,omitempty"`
@@ -168,6 +170,13 @@ func (x *Host) GetLabels() map[string]string {
 func (x *Host) GetNetworks() []string {
 	if x != nil {
 		return x.Networks
+	}
+	return nil
+}
+
+func (x *Host) GetNetworkStatuses() []*NetworkStatus {
+	if x != nil {
+		return x.NetworkStatuses
 	}
 	return nil
 }
@@ -872,7 +881,7 @@ var File_api_v1_host_proto protoreflect.FileDescriptor
 
 const file_api_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xbe\a\n" +
+	"\x11api/v1/host.proto\x12\fdrainless.v1\x1a\x14api/v1/network.proto\x1a\x11api/v1/page.proto\"\x86\b\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fis_connected\x18\x02 \x01(\bR\visConnected\x12\x1f\n" +
@@ -886,7 +895,8 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\t \x01(\tR\rfailureDomain\x126\n" +
 	"\x06labels\x18\n" +
 	" \x03(\v2\x1e.drainless.v1.Host.LabelsEntryR\x06labels\x12\x1a\n" +
-	"\bnetworks\x18( \x03(\tR\bnetworks\x12!\n" +
+	"\bnetworks\x18( \x03(\tR\bnetworks\x12F\n" +
+	"\x10network_statuses\x18P \x03(\v2\x1b.drainless.v1.NetworkStatusR\x0fnetworkStatuses\x12!\n" +
 	"\fmemory_bytes\x18\v \x01(\x04R\vmemoryBytes\x12\x1b\n" +
 	"\tcpu_count\x18\f \x01(\rR\bcpuCount\x12*\n" +
 	"\x11used_memory_bytes\x18\r \x01(\x04R\x0fusedMemoryBytes\x12&\n" +
@@ -979,18 +989,20 @@ var file_api_v1_host_proto_goTypes = []any{
 	(*WaitForSafeHostsResponse)(nil), // 12: drainless.v1.WaitForSafeHostsResponse
 	nil,                              // 13: drainless.v1.Host.LabelsEntry
 	nil,                              // 14: drainless.v1.ListHostsRequest.LabelsEntry
-	(*Page)(nil),                     // 15: drainless.v1.Page
+	(*NetworkStatus)(nil),            // 15: drainless.v1.NetworkStatus
+	(*Page)(nil),                     // 16: drainless.v1.Page
 }
 var file_api_v1_host_proto_depIdxs = []int32{
 	13, // 0: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
-	15, // 1: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
-	14, // 2: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
-	0,  // 3: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	15, // 1: drainless.v1.Host.network_statuses:type_name -> drainless.v1.NetworkStatus
+	16, // 2: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
+	14, // 3: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
+	0,  // 4: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_host_proto_init() }
@@ -998,6 +1010,7 @@ func file_api_v1_host_proto_init() {
 	if File_api_v1_host_proto != nil {
 		return
 	}
+	file_api_v1_network_proto_init()
 	file_api_v1_page_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

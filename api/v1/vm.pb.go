@@ -46,6 +46,8 @@ const (
 	VmState_VM_STATE_STALLED VmState = 9
 	// Replaces VM_STATE_LOST while the records are outdated, and a host that has not reported might run the VM.
 	VmState_VM_STATE_UNKNOWN VmState = 10
+	// Replaces VM_STATE_RUNNING while the host reports that a NIC does not reach its network. Such a VM can be migrated.
+	VmState_VM_STATE_DISCONNECTED VmState = 11
 )
 
 // Enum value maps for VmState.
@@ -62,19 +64,21 @@ var (
 		8:  "VM_STATE_CRASHED",
 		9:  "VM_STATE_STALLED",
 		10: "VM_STATE_UNKNOWN",
+		11: "VM_STATE_DISCONNECTED",
 	}
 	VmState_value = map[string]int32{
-		"VM_STATE_UNSPECIFIED": 0,
-		"VM_STATE_STARTING":    1,
-		"VM_STATE_RUNNING":     2,
-		"VM_STATE_PAUSED":      3,
-		"VM_STATE_STOPPING":    4,
-		"VM_STATE_STOPPED":     5,
-		"VM_STATE_LOST":        6,
-		"VM_STATE_SUSPENDED":   7,
-		"VM_STATE_CRASHED":     8,
-		"VM_STATE_STALLED":     9,
-		"VM_STATE_UNKNOWN":     10,
+		"VM_STATE_UNSPECIFIED":  0,
+		"VM_STATE_STARTING":     1,
+		"VM_STATE_RUNNING":      2,
+		"VM_STATE_PAUSED":       3,
+		"VM_STATE_STOPPING":     4,
+		"VM_STATE_STOPPED":      5,
+		"VM_STATE_LOST":         6,
+		"VM_STATE_SUSPENDED":    7,
+		"VM_STATE_CRASHED":      8,
+		"VM_STATE_STALLED":      9,
+		"VM_STATE_UNKNOWN":      10,
+		"VM_STATE_DISCONNECTED": 11,
 	}
 )
 
@@ -1140,7 +1144,7 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12%\n" +
 	"\x0econsole_offset\x18\x04 \x01(\x04R\rconsoleOffset\x12#\n" +
-	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput*\xff\x01\n" +
+	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput*\x9a\x02\n" +
 	"\aVmState\x12\x18\n" +
 	"\x14VM_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VM_STATE_STARTING\x10\x01\x12\x14\n" +
@@ -1153,7 +1157,8 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x10VM_STATE_CRASHED\x10\b\x12\x14\n" +
 	"\x10VM_STATE_STALLED\x10\t\x12\x14\n" +
 	"\x10VM_STATE_UNKNOWN\x10\n" +
-	"B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x12\x19\n" +
+	"\x15VM_STATE_DISCONNECTED\x10\vB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_vm_proto_rawDescOnce sync.Once

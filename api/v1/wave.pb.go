@@ -383,9 +383,15 @@ type Drain struct {
 	// VMs that were lost while it was open: on its hosts, in its attempts, or within a minute of their move.
 	LostVmCount uint32 `protobuf:"varint,17,opt,name=lost_vm_count,json=lostVmCount,proto3" json:"lost_vm_count,omitempty"`
 	// The first 100 of them. A wave has its own list instead.
-	LostVms       []*LostVm `protobuf:"bytes,18,rep,name=lost_vms,json=lostVms,proto3" json:"lost_vms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostVms []*LostVm `protobuf:"bytes,18,rep,name=lost_vms,json=lostVms,proto3" json:"lost_vms,omitempty"`
+	// The sum of its attempts' dropped_frame_count.
+	DroppedFrameCount uint64 `protobuf:"varint,80,opt,name=dropped_frame_count,json=droppedFrameCount,proto3" json:"dropped_frame_count,omitempty"`
+	// Completed migrations of VMs with NICs, without evidence that the destination's network works.
+	UnverifiedNetworkCount uint32 `protobuf:"varint,81,opt,name=unverified_network_count,json=unverifiedNetworkCount,proto3" json:"unverified_network_count,omitempty"`
+	// Completed migrations after which the guest's frames did not reach the destination.
+	BrokenNetworkCount uint32 `protobuf:"varint,82,opt,name=broken_network_count,json=brokenNetworkCount,proto3" json:"broken_network_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
@@ -542,6 +548,27 @@ func (x *Drain) GetLostVms() []*LostVm {
 		return x.LostVms
 	}
 	return nil
+}
+
+func (x *Drain) GetDroppedFrameCount() uint64 {
+	if x != nil {
+		return x.DroppedFrameCount
+	}
+	return 0
+}
+
+func (x *Drain) GetUnverifiedNetworkCount() uint32 {
+	if x != nil {
+		return x.UnverifiedNetworkCount
+	}
+	return 0
+}
+
+func (x *Drain) GetBrokenNetworkCount() uint32 {
+	if x != nil {
+		return x.BrokenNetworkCount
+	}
+	return 0
 }
 
 type DrainBlocker struct {
@@ -2197,7 +2224,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x126\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12 \n" +
 	"\vconcurrency\x18\x04 \x01(\rR\vconcurrency\x12\"\n" +
-	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\"\xcd\x05\n" +
+	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\"\xe9\x06\n" +
 	"\x05Drain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
 	"\aoptions\x18\x02 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12 \n" +
@@ -2219,7 +2246,10 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\bblockers\x18\x0f \x03(\v2\x1a.drainless.v1.DrainBlockerR\bblockers\x12%\n" +
 	"\x0eneeds_operator\x18\x10 \x01(\bR\rneedsOperator\x12\"\n" +
 	"\rlost_vm_count\x18\x11 \x01(\rR\vlostVmCount\x12/\n" +
-	"\blost_vms\x18\x12 \x03(\v2\x14.drainless.v1.LostVmR\alostVms\"z\n" +
+	"\blost_vms\x18\x12 \x03(\v2\x14.drainless.v1.LostVmR\alostVms\x12.\n" +
+	"\x13dropped_frame_count\x18P \x01(\x04R\x11droppedFrameCount\x128\n" +
+	"\x18unverified_network_count\x18Q \x01(\rR\x16unverifiedNetworkCount\x120\n" +
+	"\x14broken_network_count\x18R \x01(\rR\x12brokenNetworkCount\"z\n" +
 	"\fDrainBlocker\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
 	"\avm_name\x18\x02 \x01(\tR\x06vmName\x12\x16\n" +

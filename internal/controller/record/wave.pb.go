@@ -256,8 +256,10 @@ type WaveHost struct {
 	FailedArrivalReason string `protobuf:"bytes,11,opt,name=failed_arrival_reason,json=failedArrivalReason,proto3" json:"failed_arrival_reason,omitempty"`
 	// The other VMs that it ran before its patch. One proves a wave of one stage if no sample VM can return.
 	FallbackVmIds []uint64 `protobuf:"fixed64,12,rep,packed,name=fallback_vm_ids,json=fallbackVmIds,proto3" json:"fallback_vm_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its networks before its patch, for the health check.
+	PreviousNetworks []*v1.NetworkStatus `protobuf:"bytes,80,rep,name=previous_networks,json=previousNetworks,proto3" json:"previous_networks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WaveHost) Reset() {
@@ -370,6 +372,13 @@ func (x *WaveHost) GetFailedArrivalReason() string {
 func (x *WaveHost) GetFallbackVmIds() []uint64 {
 	if x != nil {
 		return x.FallbackVmIds
+	}
+	return nil
+}
+
+func (x *WaveHost) GetPreviousNetworks() []*v1.NetworkStatus {
+	if x != nil {
+		return x.PreviousNetworks
 	}
 	return nil
 }
@@ -683,7 +692,7 @@ var File_internal_controller_record_wave_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x12api/v1/types.proto\x1a\x11api/v1/wave.proto\"\xfd\x06\n" +
+	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x14api/v1/network.proto\x1a\x12api/v1/types.proto\x1a\x11api/v1/wave.proto\"\xfd\x06\n" +
 	"\x04Wave\x12)\n" +
 	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x120\n" +
 	"\x06policy\x18\x02 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12-\n" +
@@ -705,7 +714,7 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x13stage_start_unix_ns\x18\x11 \x01(\x03R\x10stageStartUnixNs\x12-\n" +
 	"\x13long_io_stall_count\x18\x1e \x01(\rR\x10longIoStallCount\x123\n" +
 	"\x16charged_io_stall_count\x18\x1f \x01(\rR\x13chargedIoStallCount\x12$\n" +
-	"\x0eis_also_paused\x18  \x01(\bR\fisAlsoPaused\"\x86\x04\n" +
+	"\x0eis_also_paused\x18  \x01(\bR\fisAlsoPaused\"\xd0\x04\n" +
 	"\bWaveHost\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12*\n" +
 	"\x04host\x18\x02 \x01(\v2\x16.drainless.v1.WaveHostR\x04host\x12%\n" +
@@ -720,7 +729,8 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x14failed_arrival_count\x18\n" +
 	" \x01(\rR\x12failedArrivalCount\x122\n" +
 	"\x15failed_arrival_reason\x18\v \x01(\tR\x13failedArrivalReason\x12&\n" +
-	"\x0ffallback_vm_ids\x18\f \x03(\x06R\rfallbackVmIds\"z\n" +
+	"\x0ffallback_vm_ids\x18\f \x03(\x06R\rfallbackVmIds\x12H\n" +
+	"\x11previous_networks\x18P \x03(\v2\x1b.drainless.v1.NetworkStatusR\x10previousNetworks\"z\n" +
 	"\x0fHostlessMachine\x12\x1f\n" +
 	"\vis_cordoned\x18\x01 \x01(\bR\n" +
 	"isCordoned\x12F\n" +
@@ -766,17 +776,18 @@ func file_internal_controller_record_wave_proto_rawDescGZIP() []byte {
 
 var file_internal_controller_record_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_controller_record_wave_proto_goTypes = []any{
-	(*Wave)(nil),            // 0: drainless.record.v1.Wave
-	(*WaveHost)(nil),        // 1: drainless.record.v1.WaveHost
-	(*HostlessMachine)(nil), // 2: drainless.record.v1.HostlessMachine
-	(*HostMaintenance)(nil), // 3: drainless.record.v1.HostMaintenance
-	(*MoveFailures)(nil),    // 4: drainless.record.v1.MoveFailures
-	(*v1.Drain)(nil),        // 5: drainless.v1.Drain
-	(*v1.WavePolicy)(nil),   // 6: drainless.v1.WavePolicy
-	(v1.WaveState)(0),       // 7: drainless.v1.WaveState
-	(*v1.LostVm)(nil),       // 8: drainless.v1.LostVm
-	(*v1.WaveHost)(nil),     // 9: drainless.v1.WaveHost
-	(*v1.VmSpec)(nil),       // 10: drainless.v1.VmSpec
+	(*Wave)(nil),             // 0: drainless.record.v1.Wave
+	(*WaveHost)(nil),         // 1: drainless.record.v1.WaveHost
+	(*HostlessMachine)(nil),  // 2: drainless.record.v1.HostlessMachine
+	(*HostMaintenance)(nil),  // 3: drainless.record.v1.HostMaintenance
+	(*MoveFailures)(nil),     // 4: drainless.record.v1.MoveFailures
+	(*v1.Drain)(nil),         // 5: drainless.v1.Drain
+	(*v1.WavePolicy)(nil),    // 6: drainless.v1.WavePolicy
+	(v1.WaveState)(0),        // 7: drainless.v1.WaveState
+	(*v1.LostVm)(nil),        // 8: drainless.v1.LostVm
+	(*v1.WaveHost)(nil),      // 9: drainless.v1.WaveHost
+	(*v1.VmSpec)(nil),        // 10: drainless.v1.VmSpec
+	(*v1.NetworkStatus)(nil), // 11: drainless.v1.NetworkStatus
 }
 var file_internal_controller_record_wave_proto_depIdxs = []int32{
 	5,  // 0: drainless.record.v1.Wave.drain:type_name -> drainless.v1.Drain
@@ -786,13 +797,14 @@ var file_internal_controller_record_wave_proto_depIdxs = []int32{
 	9,  // 4: drainless.record.v1.WaveHost.host:type_name -> drainless.v1.WaveHost
 	2,  // 5: drainless.record.v1.WaveHost.machine:type_name -> drainless.record.v1.HostlessMachine
 	10, // 6: drainless.record.v1.WaveHost.sample_specs:type_name -> drainless.v1.VmSpec
-	3,  // 7: drainless.record.v1.HostlessMachine.maintenance:type_name -> drainless.record.v1.HostMaintenance
-	4,  // 8: drainless.record.v1.HostMaintenance.move_failures:type_name -> drainless.record.v1.MoveFailures
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 7: drainless.record.v1.WaveHost.previous_networks:type_name -> drainless.v1.NetworkStatus
+	3,  // 8: drainless.record.v1.HostlessMachine.maintenance:type_name -> drainless.record.v1.HostMaintenance
+	4,  // 9: drainless.record.v1.HostMaintenance.move_failures:type_name -> drainless.record.v1.MoveFailures
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_wave_proto_init() }

@@ -99,6 +99,7 @@ type HostMessage struct {
 	//	*HostMessage_Copy
 	//	*HostMessage_Result
 	//	*HostMessage_Reply
+	//	*HostMessage_Networks
 	//	*HostMessage_ReleaseMark
 	Body          isHostMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -187,6 +188,15 @@ func (x *HostMessage) GetReply() *CommandReply {
 	return nil
 }
 
+func (x *HostMessage) GetNetworks() *NetworkReport {
+	if x != nil {
+		if x, ok := x.Body.(*HostMessage_Networks); ok {
+			return x.Networks
+		}
+	}
+	return nil
+}
+
 func (x *HostMessage) GetReleaseMark() *ReleaseMark {
 	if x != nil {
 		if x, ok := x.Body.(*HostMessage_ReleaseMark); ok {
@@ -221,6 +231,11 @@ type HostMessage_Reply struct {
 	Reply *CommandReply `protobuf:"bytes,5,opt,name=reply,proto3,oneof"`
 }
 
+type HostMessage_Networks struct {
+	// Only after a HostCommand.set_network_peers on this stream. It is answered with another.
+	Networks *NetworkReport `protobuf:"bytes,80,opt,name=networks,proto3,oneof"`
+}
+
 type HostMessage_ReleaseMark struct {
 	// The host's mark after each HostCommand.set_release_mark.
 	ReleaseMark *ReleaseMark `protobuf:"bytes,60,opt,name=release_mark,json=releaseMark,proto3,oneof"`
@@ -236,6 +251,8 @@ func (*HostMessage_Result) isHostMessage_Body() {}
 
 func (*HostMessage_Reply) isHostMessage_Body() {}
 
+func (*HostMessage_Networks) isHostMessage_Body() {}
+
 func (*HostMessage_ReleaseMark) isHostMessage_Body() {}
 
 type HostHello struct {
@@ -248,6 +265,8 @@ type HostHello struct {
 	FailureDomain  string            `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	Labels         map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Networks       []string          `protobuf:"bytes,20,rep,name=networks,proto3" json:"networks,omitempty"`
+	// One for each of networks, or none from an agent that sends no probes.
+	NetworkStatuses []*v1.NetworkStatus `protobuf:"bytes,80,rep,name=network_statuses,json=networkStatuses,proto3" json:"network_statuses,omitempty"`
 	// Every VM for which the host has a copy or an unacknowledged peer.
 	Copies  []*CopyReport       `protobuf:"bytes,7,rep,name=copies,proto3" json:"copies,omitempty"`
 	Results []*v1.AttemptResult `protobuf:"bytes,8,rep,name=results,proto3" json:"results,omitempty"`
@@ -344,6 +363,13 @@ func (x *HostHello) GetLabels() map[string]string {
 func (x *HostHello) GetNetworks() []string {
 	if x != nil {
 		return x.Networks
+	}
+	return nil
+}
+
+func (x *HostHello) GetNetworkStatuses() []*v1.NetworkStatus {
+	if x != nil {
+		return x.NetworkStatuses
 	}
 	return nil
 }
@@ -544,6 +570,156 @@ func (x *BootCheck) GetRemainingProcess() string {
 	return ""
 }
 
+// NetworkReport replaces HostHello.network_statuses. It is sent when they change, or the host lacks peers.
+type NetworkReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Statuses      []*v1.NetworkStatus    `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkReport) Reset() {
+	*x = NetworkReport{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkReport) ProtoMessage() {}
+
+func (x *NetworkReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkReport.ProtoReflect.Descriptor instead.
+func (*NetworkReport) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NetworkReport) GetStatuses() []*v1.NetworkStatus {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+// NetworkPeers are the hosts with which a host exchanges probes, in order of preference.
+type NetworkPeers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peers         []*NetworkPeer         `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkPeers) Reset() {
+	*x = NetworkPeers{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkPeers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkPeers) ProtoMessage() {}
+
+func (x *NetworkPeers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkPeers.ProtoReflect.Descriptor instead.
+func (*NetworkPeers) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NetworkPeers) GetPeers() []*NetworkPeer {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+type NetworkPeer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Network       string                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkPeer) Reset() {
+	*x = NetworkPeer{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkPeer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkPeer) ProtoMessage() {}
+
+func (x *NetworkPeer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkPeer.ProtoReflect.Descriptor instead.
+func (*NetworkPeer) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NetworkPeer) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *NetworkPeer) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *NetworkPeer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type HostHeartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -552,7 +728,7 @@ type HostHeartbeat struct {
 
 func (x *HostHeartbeat) Reset() {
 	*x = HostHeartbeat{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +740,7 @@ func (x *HostHeartbeat) String() string {
 func (*HostHeartbeat) ProtoMessage() {}
 
 func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +753,7 @@ func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHeartbeat.ProtoReflect.Descriptor instead.
 func (*HostHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{7}
 }
 
 // CopyReport is everything that a host knows about one VM. It replaces the
@@ -625,6 +801,8 @@ type CopyReport struct {
 	GuestStateDetail string        `protobuf:"bytes,15,opt,name=guest_state_detail,json=guestStateDetail,proto3" json:"guest_state_detail,omitempty"`
 	// Why a disk's requests or its fence have waited for seconds. Otherwise empty.
 	DiskStallReason string `protobuf:"bytes,16,opt,name=disk_stall_reason,json=diskStallReason,proto3" json:"disk_stall_reason,omitempty"`
+	// Why a NIC of the running copy does not reach its network. Otherwise empty.
+	NetworkFault string `protobuf:"bytes,80,opt,name=network_fault,json=networkFault,proto3" json:"network_fault,omitempty"`
 	// The flash memory with the UEFI variables, in the zlib format. Empty if the host has not read it yet.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
 	// Of the latest attempt after which the guest ran here.
@@ -635,7 +813,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +825,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +838,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CopyReport) GetHasExitingVmm() bool {
@@ -810,6 +988,13 @@ func (x *CopyReport) GetDiskStallReason() string {
 	return ""
 }
 
+func (x *CopyReport) GetNetworkFault() string {
+	if x != nil {
+		return x.NetworkFault
+	}
+	return ""
+}
+
 func (x *CopyReport) GetUefiVariables() []byte {
 	if x != nil {
 		return x.UefiVariables
@@ -842,6 +1027,7 @@ type HostCommand struct {
 	//	*HostCommand_Describe
 	//	*HostCommand_CheckHealth
 	//	*HostCommand_CheckBoot
+	//	*HostCommand_SetNetworkPeers
 	//	*HostCommand_SetReleaseMark
 	Body isHostCommand_Body `protobuf_oneof:"body"`
 	// The leader's term, or zero from a release that sends none. A host refuses a
@@ -855,7 +1041,7 @@ type HostCommand struct {
 
 func (x *HostCommand) Reset() {
 	*x = HostCommand{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1053,7 @@ func (x *HostCommand) String() string {
 func (*HostCommand) ProtoMessage() {}
 
 func (x *HostCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1066,7 @@ func (x *HostCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCommand.ProtoReflect.Descriptor instead.
 func (*HostCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostCommand) GetCommandId() uint64 {
@@ -1005,6 +1191,15 @@ func (x *HostCommand) GetCheckBoot() *CheckBoot {
 	return nil
 }
 
+func (x *HostCommand) GetSetNetworkPeers() *NetworkPeers {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_SetNetworkPeers); ok {
+			return x.SetNetworkPeers
+		}
+	}
+	return nil
+}
+
 func (x *HostCommand) GetSetReleaseMark() *ReleaseMark {
 	if x != nil {
 		if x, ok := x.Body.(*HostCommand_SetReleaseMark); ok {
@@ -1080,6 +1275,11 @@ type HostCommand_CheckBoot struct {
 	CheckBoot *CheckBoot `protobuf:"bytes,13,opt,name=check_boot,json=checkBoot,proto3,oneof"`
 }
 
+type HostCommand_SetNetworkPeers struct {
+	// Only for a host whose Hello has network_statuses.
+	SetNetworkPeers *NetworkPeers `protobuf:"bytes,80,opt,name=set_network_peers,json=setNetworkPeers,proto3,oneof"`
+}
+
 type HostCommand_SetReleaseMark struct {
 	// Only for a host whose Hello has a release_mark.
 	SetReleaseMark *ReleaseMark `protobuf:"bytes,60,opt,name=set_release_mark,json=setReleaseMark,proto3,oneof"`
@@ -1109,6 +1309,8 @@ func (*HostCommand_CheckHealth) isHostCommand_Body() {}
 
 func (*HostCommand_CheckBoot) isHostCommand_Body() {}
 
+func (*HostCommand_SetNetworkPeers) isHostCommand_Body() {}
+
 func (*HostCommand_SetReleaseMark) isHostCommand_Body() {}
 
 // CheckHealth asks whether the host can run VMs. The reply comes within 30 s.
@@ -1116,6 +1318,8 @@ type CheckHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each kind of VMM that the host must be able to run.
 	Specs []*v1.VmSpec `protobuf:"bytes,1,rep,name=specs,proto3" json:"specs,omitempty"`
+	// The host's networks before its patch. None may be worse now.
+	PreviousNetworks []*v1.NetworkStatus `protobuf:"bytes,80,rep,name=previous_networks,json=previousNetworks,proto3" json:"previous_networks,omitempty"`
 	// Signed vdisk.SegmentConfig tokens. A quorum of each must echo full-size messages.
 	Segments      [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1124,7 +1328,7 @@ type CheckHealth struct {
 
 func (x *CheckHealth) Reset() {
 	*x = CheckHealth{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1340,7 @@ func (x *CheckHealth) String() string {
 func (*CheckHealth) ProtoMessage() {}
 
 func (x *CheckHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,12 +1353,19 @@ func (x *CheckHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHealth.ProtoReflect.Descriptor instead.
 func (*CheckHealth) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckHealth) GetSpecs() []*v1.VmSpec {
 	if x != nil {
 		return x.Specs
+	}
+	return nil
+}
+
+func (x *CheckHealth) GetPreviousNetworks() []*v1.NetworkStatus {
+	if x != nil {
+		return x.PreviousNetworks
 	}
 	return nil
 }
@@ -1178,7 +1389,7 @@ type CheckBoot struct {
 
 func (x *CheckBoot) Reset() {
 	*x = CheckBoot{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1401,7 @@ func (x *CheckBoot) String() string {
 func (*CheckBoot) ProtoMessage() {}
 
 func (x *CheckBoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1414,7 @@ func (x *CheckBoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckBoot.ProtoReflect.Descriptor instead.
 func (*CheckBoot) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckBoot) GetBootId() uint64 {
@@ -1241,7 +1452,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1464,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1477,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Assignment) GetSpec() *v1.VmSpec {
@@ -1340,7 +1551,7 @@ type DiskAssignment struct {
 
 func (x *DiskAssignment) Reset() {
 	*x = DiskAssignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1563,7 @@ func (x *DiskAssignment) String() string {
 func (*DiskAssignment) ProtoMessage() {}
 
 func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1576,7 @@ func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAssignment.ProtoReflect.Descriptor instead.
 func (*DiskAssignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiskAssignment) GetGrant() []byte {
@@ -1423,7 +1634,7 @@ type StartCopy struct {
 
 func (x *StartCopy) Reset() {
 	*x = StartCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1646,7 @@ func (x *StartCopy) String() string {
 func (*StartCopy) ProtoMessage() {}
 
 func (x *StartCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1659,7 @@ func (x *StartCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCopy.ProtoReflect.Descriptor instead.
 func (*StartCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartCopy) GetAssignment() *Assignment {
@@ -1478,7 +1689,7 @@ type EndedGrants struct {
 
 func (x *EndedGrants) Reset() {
 	*x = EndedGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1701,7 @@ func (x *EndedGrants) String() string {
 func (*EndedGrants) ProtoMessage() {}
 
 func (x *EndedGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1714,7 @@ func (x *EndedGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedGrants.ProtoReflect.Descriptor instead.
 func (*EndedGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EndedGrants) GetHost() string {
@@ -1543,7 +1754,7 @@ type StopCopy struct {
 
 func (x *StopCopy) Reset() {
 	*x = StopCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1766,7 @@ func (x *StopCopy) String() string {
 func (*StopCopy) ProtoMessage() {}
 
 func (x *StopCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1779,7 @@ func (x *StopCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCopy.ProtoReflect.Descriptor instead.
 func (*StopCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StopCopy) GetVmId() uint64 {
@@ -1614,7 +1825,7 @@ type RevokeGrants struct {
 
 func (x *RevokeGrants) Reset() {
 	*x = RevokeGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1837,7 @@ func (x *RevokeGrants) String() string {
 func (*RevokeGrants) ProtoMessage() {}
 
 func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1850,7 @@ func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeGrants.ProtoReflect.Descriptor instead.
 func (*RevokeGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeGrants) GetVmId() uint64 {
@@ -1678,7 +1889,7 @@ type StartAttempt struct {
 
 func (x *StartAttempt) Reset() {
 	*x = StartAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1901,7 @@ func (x *StartAttempt) String() string {
 func (*StartAttempt) ProtoMessage() {}
 
 func (x *StartAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1914,7 @@ func (x *StartAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartAttempt.ProtoReflect.Descriptor instead.
 func (*StartAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartAttempt) GetAssignment() *Assignment {
@@ -1745,7 +1956,7 @@ type CancelAttempt struct {
 
 func (x *CancelAttempt) Reset() {
 	*x = CancelAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1968,7 @@ func (x *CancelAttempt) String() string {
 func (*CancelAttempt) ProtoMessage() {}
 
 func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1981,7 @@ func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAttempt.ProtoReflect.Descriptor instead.
 func (*CancelAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelAttempt) GetVmId() uint64 {
@@ -1801,7 +2012,7 @@ type ReleaseBarrier struct {
 
 func (x *ReleaseBarrier) Reset() {
 	*x = ReleaseBarrier{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +2024,7 @@ func (x *ReleaseBarrier) String() string {
 func (*ReleaseBarrier) ProtoMessage() {}
 
 func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +2037,7 @@ func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBarrier.ProtoReflect.Descriptor instead.
 func (*ReleaseBarrier) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
@@ -1860,7 +2071,7 @@ type AcknowledgeResult struct {
 
 func (x *AcknowledgeResult) Reset() {
 	*x = AcknowledgeResult{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2083,7 @@ func (x *AcknowledgeResult) String() string {
 func (*AcknowledgeResult) ProtoMessage() {}
 
 func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2096,7 @@ func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResult.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResult) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcknowledgeResult) GetVmId() uint64 {
@@ -1914,7 +2125,7 @@ type UpdateSegments struct {
 
 func (x *UpdateSegments) Reset() {
 	*x = UpdateSegments{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2137,7 @@ func (x *UpdateSegments) String() string {
 func (*UpdateSegments) ProtoMessage() {}
 
 func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2150,7 @@ func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSegments.ProtoReflect.Descriptor instead.
 func (*UpdateSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateSegments) GetVmId() uint64 {
@@ -1977,7 +2188,7 @@ type ControlCopy struct {
 
 func (x *ControlCopy) Reset() {
 	*x = ControlCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2200,7 @@ func (x *ControlCopy) String() string {
 func (*ControlCopy) ProtoMessage() {}
 
 func (x *ControlCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2213,7 @@ func (x *ControlCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCopy.ProtoReflect.Descriptor instead.
 func (*ControlCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControlCopy) GetVmId() uint64 {
@@ -2051,7 +2262,7 @@ type DescribeCopy struct {
 
 func (x *DescribeCopy) Reset() {
 	*x = DescribeCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2274,7 @@ func (x *DescribeCopy) String() string {
 func (*DescribeCopy) ProtoMessage() {}
 
 func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2287,7 @@ func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
 func (*DescribeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DescribeCopy) GetVmId() uint64 {
@@ -2109,7 +2320,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2332,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2345,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CommandReply) GetIsShutdownScheduled() bool {
@@ -2197,15 +2408,16 @@ var File_internal_rpc_nodepb_host_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a internal/rpc/nodepb/origin.proto\"\xde\x02\n" +
+	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x14api/v1/network.proto\x1a\x12api/v1/types.proto\x1a internal/rpc/nodepb/origin.proto\"\x99\x03\n" +
 	"\vHostMessage\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.drainless.v1.HostHelloH\x00R\x05hello\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1b.drainless.v1.HostHeartbeatH\x00R\theartbeat\x12.\n" +
 	"\x04copy\x18\x03 \x01(\v2\x18.drainless.v1.CopyReportH\x00R\x04copy\x125\n" +
 	"\x06result\x18\x04 \x01(\v2\x1b.drainless.v1.AttemptResultH\x00R\x06result\x122\n" +
-	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05reply\x12>\n" +
+	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05reply\x129\n" +
+	"\bnetworks\x18P \x01(\v2\x1b.drainless.v1.NetworkReportH\x00R\bnetworks\x12>\n" +
 	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\vreleaseMarkB\x06\n" +
-	"\x04body\"\xfd\x05\n" +
+	"\x04body\"\xc5\x06\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
@@ -2213,7 +2425,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\tcpu_count\x18\x04 \x01(\rR\bcpuCount\x12%\n" +
 	"\x0efailure_domain\x18\x05 \x01(\tR\rfailureDomain\x12;\n" +
 	"\x06labels\x18\x06 \x03(\v2#.drainless.v1.HostHello.LabelsEntryR\x06labels\x12\x1a\n" +
-	"\bnetworks\x18\x14 \x03(\tR\bnetworks\x120\n" +
+	"\bnetworks\x18\x14 \x03(\tR\bnetworks\x12F\n" +
+	"\x10network_statuses\x18P \x03(\v2\x1b.drainless.v1.NetworkStatusR\x0fnetworkStatuses\x120\n" +
 	"\x06copies\x18\a \x03(\v2\x18.drainless.v1.CopyReportR\x06copies\x125\n" +
 	"\aresults\x18\b \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x12,\n" +
 	"\x06origin\x18\t \x01(\v2\x14.drainless.v1.OriginR\x06origin\x126\n" +
@@ -2237,8 +2450,16 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"hookRunner\"Q\n" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
-	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"\x0f\n" +
-	"\rHostHeartbeat\"\xe1\a\n" +
+	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"H\n" +
+	"\rNetworkReport\x127\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1b.drainless.v1.NetworkStatusR\bstatuses\"?\n" +
+	"\fNetworkPeers\x12/\n" +
+	"\x05peers\x18\x01 \x03(\v2\x19.drainless.v1.NetworkPeerR\x05peers\"U\n" +
+	"\vNetworkPeer\x12\x18\n" +
+	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x0f\n" +
+	"\rHostHeartbeat\"\x86\b\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
 	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12,\n" +
@@ -2264,10 +2485,11 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\vguest_state\x18\x0e \x01(\x0e2\x18.drainless.v1.GuestStateR\n" +
 	"guestState\x12,\n" +
 	"\x12guest_state_detail\x18\x0f \x01(\tR\x10guestStateDetail\x12*\n" +
-	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\x12%\n" +
+	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\x12#\n" +
+	"\rnetwork_fault\x18P \x01(\tR\fnetworkFault\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
-	"diskImpact\"\xaa\a\n" +
+	"diskImpact\"\xf4\a\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -2284,13 +2506,15 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\bdescribe\x18\v \x01(\v2\x1a.drainless.v1.DescribeCopyH\x00R\bdescribe\x12>\n" +
 	"\fcheck_health\x18\f \x01(\v2\x19.drainless.v1.CheckHealthH\x00R\vcheckHealth\x128\n" +
 	"\n" +
-	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12E\n" +
+	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12H\n" +
+	"\x11set_network_peers\x18P \x01(\v2\x1a.drainless.v1.NetworkPeersH\x00R\x0fsetNetworkPeers\x12E\n" +
 	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPositionB\x06\n" +
-	"\x04body\"U\n" +
+	"\x04body\"\x9f\x01\n" +
 	"\vCheckHealth\x12*\n" +
-	"\x05specs\x18\x01 \x03(\v2\x14.drainless.v1.VmSpecR\x05specs\x12\x1a\n" +
+	"\x05specs\x18\x01 \x03(\v2\x14.drainless.v1.VmSpecR\x05specs\x12H\n" +
+	"\x11previous_networks\x18P \x03(\v2\x1b.drainless.v1.NetworkStatusR\x10previousNetworks\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\"Q\n" +
 	"\tCheckBoot\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
@@ -2401,92 +2625,102 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),            // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),       // 1: drainless.v1.HostMessage
 	(*HostHello)(nil),         // 2: drainless.v1.HostHello
 	(*ReleaseMark)(nil),       // 3: drainless.v1.ReleaseMark
 	(*BootCheck)(nil),         // 4: drainless.v1.BootCheck
-	(*HostHeartbeat)(nil),     // 5: drainless.v1.HostHeartbeat
-	(*CopyReport)(nil),        // 6: drainless.v1.CopyReport
-	(*HostCommand)(nil),       // 7: drainless.v1.HostCommand
-	(*CheckHealth)(nil),       // 8: drainless.v1.CheckHealth
-	(*CheckBoot)(nil),         // 9: drainless.v1.CheckBoot
-	(*Assignment)(nil),        // 10: drainless.v1.Assignment
-	(*DiskAssignment)(nil),    // 11: drainless.v1.DiskAssignment
-	(*StartCopy)(nil),         // 12: drainless.v1.StartCopy
-	(*EndedGrants)(nil),       // 13: drainless.v1.EndedGrants
-	(*StopCopy)(nil),          // 14: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),      // 15: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),      // 16: drainless.v1.StartAttempt
-	(*CancelAttempt)(nil),     // 17: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),    // 18: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil), // 19: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),    // 20: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),       // 21: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),      // 22: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),      // 23: drainless.v1.CommandReply
-	nil,                       // 24: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),  // 25: drainless.v1.AttemptResult
-	(*Origin)(nil),            // 26: drainless.v1.Origin
-	(v1.HandoffPhase)(0),      // 27: drainless.v1.HandoffPhase
-	(v1.GuestState)(0),        // 28: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),     // 29: drainless.v1.DiskImpact
-	(*LogPosition)(nil),       // 30: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),         // 31: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 32: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),       // 33: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),    // 34: drainless.v1.GuestStatus
+	(*NetworkReport)(nil),     // 5: drainless.v1.NetworkReport
+	(*NetworkPeers)(nil),      // 6: drainless.v1.NetworkPeers
+	(*NetworkPeer)(nil),       // 7: drainless.v1.NetworkPeer
+	(*HostHeartbeat)(nil),     // 8: drainless.v1.HostHeartbeat
+	(*CopyReport)(nil),        // 9: drainless.v1.CopyReport
+	(*HostCommand)(nil),       // 10: drainless.v1.HostCommand
+	(*CheckHealth)(nil),       // 11: drainless.v1.CheckHealth
+	(*CheckBoot)(nil),         // 12: drainless.v1.CheckBoot
+	(*Assignment)(nil),        // 13: drainless.v1.Assignment
+	(*DiskAssignment)(nil),    // 14: drainless.v1.DiskAssignment
+	(*StartCopy)(nil),         // 15: drainless.v1.StartCopy
+	(*EndedGrants)(nil),       // 16: drainless.v1.EndedGrants
+	(*StopCopy)(nil),          // 17: drainless.v1.StopCopy
+	(*RevokeGrants)(nil),      // 18: drainless.v1.RevokeGrants
+	(*StartAttempt)(nil),      // 19: drainless.v1.StartAttempt
+	(*CancelAttempt)(nil),     // 20: drainless.v1.CancelAttempt
+	(*ReleaseBarrier)(nil),    // 21: drainless.v1.ReleaseBarrier
+	(*AcknowledgeResult)(nil), // 22: drainless.v1.AcknowledgeResult
+	(*UpdateSegments)(nil),    // 23: drainless.v1.UpdateSegments
+	(*ControlCopy)(nil),       // 24: drainless.v1.ControlCopy
+	(*DescribeCopy)(nil),      // 25: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),      // 26: drainless.v1.CommandReply
+	nil,                       // 27: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),  // 28: drainless.v1.AttemptResult
+	(*v1.NetworkStatus)(nil),  // 29: drainless.v1.NetworkStatus
+	(*Origin)(nil),            // 30: drainless.v1.Origin
+	(v1.HandoffPhase)(0),      // 31: drainless.v1.HandoffPhase
+	(v1.GuestState)(0),        // 32: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),     // 33: drainless.v1.DiskImpact
+	(*LogPosition)(nil),       // 34: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),         // 35: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 36: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),       // 37: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),    // 38: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
-	5,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
-	6,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	25, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	23, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	3,  // 5: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
-	24, // 6: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	6,  // 7: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	25, // 8: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	26, // 9: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
-	4,  // 10: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
-	3,  // 11: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
-	0,  // 12: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	27, // 13: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	28, // 14: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	29, // 15: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	12, // 16: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	14, // 17: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	15, // 18: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	16, // 19: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	17, // 20: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	18, // 21: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	19, // 22: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	20, // 23: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	21, // 24: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	22, // 25: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	8,  // 26: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	9,  // 27: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	3,  // 28: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	30, // 29: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	31, // 30: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	31, // 31: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	11, // 32: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	13, // 33: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	10, // 34: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	10, // 35: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	32, // 36: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	33, // 37: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	34, // 38: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	10, // 39: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 40: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	7,  // 41: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	41, // [41:42] is the sub-list for method output_type
-	40, // [40:41] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	8,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
+	9,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
+	28, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	26, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
+	5,  // 5: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
+	3,  // 6: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
+	27, // 7: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	29, // 8: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	9,  // 9: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
+	28, // 10: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	30, // 11: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	4,  // 12: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
+	3,  // 13: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
+	29, // 14: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	7,  // 15: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
+	0,  // 16: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
+	31, // 17: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	32, // 18: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	33, // 19: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	15, // 20: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	17, // 21: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	18, // 22: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	19, // 23: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	20, // 24: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	21, // 25: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	22, // 26: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	23, // 27: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	24, // 28: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	25, // 29: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	11, // 30: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	12, // 31: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	6,  // 32: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
+	3,  // 33: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	34, // 34: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	35, // 35: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	29, // 36: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	35, // 37: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	14, // 38: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	16, // 39: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	13, // 40: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	13, // 41: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	36, // 42: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	37, // 43: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	38, // 44: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	13, // 45: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 46: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 47: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	47, // [47:48] is the sub-list for method output_type
+	46, // [46:47] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -2501,9 +2735,10 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostMessage_Copy)(nil),
 		(*HostMessage_Result)(nil),
 		(*HostMessage_Reply)(nil),
+		(*HostMessage_Networks)(nil),
 		(*HostMessage_ReleaseMark)(nil),
 	}
-	file_internal_rpc_nodepb_host_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_rpc_nodepb_host_proto_msgTypes[9].OneofWrappers = []any{
 		(*HostCommand_Start)(nil),
 		(*HostCommand_Stop)(nil),
 		(*HostCommand_Revoke)(nil),
@@ -2516,6 +2751,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_Describe)(nil),
 		(*HostCommand_CheckHealth)(nil),
 		(*HostCommand_CheckBoot)(nil),
+		(*HostCommand_SetNetworkPeers)(nil),
 		(*HostCommand_SetReleaseMark)(nil),
 	}
 	type x struct{}
@@ -2524,7 +2760,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
