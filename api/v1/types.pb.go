@@ -374,9 +374,12 @@ type VmSpec struct {
 	// one CPU model. When a VM is created on a named host, empty selects that host's pool.
 	Pool string `protobuf:"bytes,9,opt,name=pool,proto3" json:"pool,omitempty"`
 	// At most 8, and only with qemu. The VM runs only on hosts that have all their networks.
-	Nics          []*NicSpec `protobuf:"bytes,12,rep,name=nics,proto3" json:"nics,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nics []*NicSpec `protobuf:"bytes,12,rep,name=nics,proto3" json:"nics,omitempty"`
+	// The disk with the flash memory of the UEFI variables. It has no queues, and is deleted with the VM.
+	// CreateVm ignores it. A VM of an earlier release gets it at its next cold start.
+	UefiVariablesDisk *DiskSpec `protobuf:"bytes,20,opt,name=uefi_variables_disk,json=uefiVariablesDisk,proto3" json:"uefi_variables_disk,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VmSpec) Reset() {
@@ -486,6 +489,13 @@ func (x *VmSpec) GetPool() string {
 func (x *VmSpec) GetNics() []*NicSpec {
 	if x != nil {
 		return x.Nics
+	}
+	return nil
+}
+
+func (x *VmSpec) GetUefiVariablesDisk() *DiskSpec {
+	if x != nil {
+		return x.UefiVariablesDisk
 	}
 	return nil
 }
@@ -1223,7 +1233,7 @@ var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/types.proto\x12\fdrainless.v1\"\xdd\x02\n" +
+	"\x12api/v1/types.proto\x12\fdrainless.v1\"\xa5\x03\n" +
 	"\x06VmSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1235,7 +1245,8 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x04qemu\x18\a \x01(\v2\x16.drainless.v1.QemuSpecH\x00R\x04qemu\x12\x14\n" +
 	"\x05group\x18\b \x01(\tR\x05group\x12\x12\n" +
 	"\x04pool\x18\t \x01(\tR\x04pool\x12)\n" +
-	"\x04nics\x18\f \x03(\v2\x15.drainless.v1.NicSpecR\x04nicsB\x05\n" +
+	"\x04nics\x18\f \x03(\v2\x15.drainless.v1.NicSpecR\x04nics\x12F\n" +
+	"\x13uefi_variables_disk\x18\x14 \x01(\v2\x16.drainless.v1.DiskSpecR\x11uefiVariablesDiskB\x05\n" +
 	"\x03vmm\"D\n" +
 	"\aNicSpec\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1f\n" +
@@ -1378,18 +1389,19 @@ var file_api_v1_types_proto_depIdxs = []int32{
 	9,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
 	10, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
 	7,  // 3: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
-	12, // 4: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	13, // 5: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
-	3,  // 6: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
-	2,  // 7: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
-	0,  // 8: drainless.v1.QemuSpec.firmware:type_name -> drainless.v1.Firmware
-	5,  // 9: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	11, // 10: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 4: drainless.v1.VmSpec.uefi_variables_disk:type_name -> drainless.v1.DiskSpec
+	12, // 5: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	13, // 6: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	3,  // 7: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
+	2,  // 8: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
+	0,  // 9: drainless.v1.QemuSpec.firmware:type_name -> drainless.v1.Firmware
+	5,  // 10: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	11, // 11: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_types_proto_init() }
