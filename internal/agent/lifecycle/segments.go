@@ -23,7 +23,7 @@ func (i *Instance) updateSegments(diskID uint64, tokens [][]byte) {
 			if index < 0 {
 				return nil
 			}
-			if err := i.volumes.UpdateSegments(index, tokens); err != nil {
+			if err := i.volumes.UpdateSegments(diskID, tokens); err != nil {
 				return err
 			}
 			updated = proto.CloneOf(i.assignment)

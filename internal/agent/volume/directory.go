@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 
 	"drainless/internal/platform/mappedfile"
 	"drainless/internal/store/client"
@@ -18,56 +19,76 @@ import (
 )
 
 // Directory implements Resources with the files N.state and N.log and the
-// vhost-user socket N.sock for disk N.
+// vhost-user socket N.sock for the disk in slot N.
 type Directory struct {
 	path      string
 	storePool *pool.Pool
 	logger    *slog.Logger
-	backends  []*vhostuser.Backend
-	// closers release the resources, in reverse order.
-	closers []func() error
+
+	mutex sync.Mutex
+	// resources are released in reverse order.
+	resources []resource
 }
+
+type resource struct {
+	slot    int
+	release func() error
+	// backend is nil unless the resource is a vhost-user socket.
+	backend *vhostuser.Backend
+}
+
+const (
+	stateExtension  = ".state"
+	logExtension    = ".log"
+	socketExtension = ".sock"
+)
 
 // NewDirectory returns the Resources in path, which must be on tmpfs.
 func NewDirectory(path string, storePool *pool.Pool, logger *slog.Logger) *Directory {
 	return &Directory{path: path, storePool: storePool, logger: logger}
 }
 
-func (d *Directory) getFilePath(index int, extension string) string {
-	return filepath.Join(d.path, strconv.Itoa(index)+extension)
+func (d *Directory) getFilePath(slot int, extension string) string {
+	return filepath.Join(d.path, strconv.Itoa(slot)+extension)
 }
 
 // MapState implements Resources.
-func (d *Directory) MapState(index, sizeBytes int) ([]byte, error) {
-	return d.mapFile(d.getFilePath(index, ".state"), sizeBytes)
+func (d *Directory) MapState(slot, sizeBytes int) ([]byte, error) {
+	return d.mapFile(slot, stateExtension, sizeBytes)
 }
 
 // MapLog implements Resources.
-func (d *Directory) MapLog(index, sizeBytes int) ([]byte, error) {
-	return d.mapFile(d.getFilePath(index, ".log"), sizeBytes)
+func (d *Directory) MapLog(slot, sizeBytes int) ([]byte, error) {
+	return d.mapFile(slot, logExtension, sizeBytes)
 }
 
-func (d *Directory) mapFile(path string, sizeBytes int) ([]byte, error) {
-	mapping, err := mappedfile.Map(path, sizeBytes)
+func (d *Directory) addResource(added resource) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.resources = append(d.resources, added)
+}
+
+func (d *Directory) mapFile(slot int, extension string, sizeBytes int) ([]byte, error) {
+	mapping, err := mappedfile.Map(d.getFilePath(slot, extension), sizeBytes)
 	if err == nil {
-		d.closers = append(d.closers, mapping.Close)
+		d.addResource(resource{slot: slot, release: mapping.Close})
 	}
 	return mapping, err
 }
 
 // Attach implements Resources.
-func (d *Directory) Attach(config client.Config) (Attachment, error) {
+func (d *Directory) Attach(slot int, config client.Config) (Attachment, error) {
 	attachment, err := d.storePool.Attach(config)
 	if err != nil {
 		return nil, err
 	}
-	d.closers = append(d.closers, func() error { attachment.Close(); return nil })
+	d.addResource(resource{slot: slot, release: func() error { attachment.Close(); return nil }})
 	return attachment, nil
 }
 
 // ServeDevice implements Resources.
-func (d *Directory) ServeDevice(index int, device *blk.Device) (socketPath string, err error) {
-	socketPath = d.getFilePath(index, ".sock")
+func (d *Directory) ServeDevice(slot int, device *blk.Device) (socketPath string, err error) {
+	socketPath = d.getFilePath(slot, socketExtension)
 	if err := os.Remove(socketPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
@@ -75,9 +96,8 @@ func (d *Directory) ServeDevice(index int, device *blk.Device) (socketPath strin
 	if err != nil {
 		return "", err
 	}
-	logger := d.logger.With("disk_index", index)
+	logger := d.logger.With("disk_index", slot)
 	backend := vhostuser.NewBackend(device, logger)
-	d.backends = append(d.backends, backend)
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
@@ -85,26 +105,48 @@ func (d *Directory) ServeDevice(index int, device *blk.Device) (socketPath strin
 			logger.Error("the vhost-user socket has failed", "error", err)
 		}
 	}()
-	d.closers = append(d.closers, func() error { <-served; return nil }, backend.Close)
+	d.addResource(resource{slot: slot, backend: backend, release: func() error {
+		err := backend.Close()
+		<-served
+		return err
+	}})
 	return socketPath, nil
 }
 
 // DuplicateSockets implements Resources.
 func (d *Directory) DuplicateSockets() (sockets []*os.File) {
-	for _, backend := range d.backends {
-		if socket := backend.DuplicateSocket(); socket != nil {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, r := range d.resources {
+		if r.backend == nil {
+			continue
+		}
+		if socket := r.backend.DuplicateSocket(); socket != nil {
 			sockets = append(sockets, socket)
 		}
 	}
 	return sockets
 }
 
+// RemoveSlot implements Resources.
+func (d *Directory) RemoveSlot(slot int) error {
+	err := d.releaseResources(func(r resource) bool { return r.slot == slot })
+	return errors.Join(err, os.RemoveAll(d.getFilePath(slot, stateExtension)), os.RemoveAll(d.getFilePath(slot, logExtension)))
+}
+
 // Close implements Resources. The Directory can be used again.
-func (d *Directory) Close() error {
+func (d *Directory) Close() error { return d.releaseResources(func(resource) bool { return true }) }
+
+func (d *Directory) releaseResources(isSelected func(resource) bool) error {
+	d.mutex.Lock()
+	resources := slices.Clone(d.resources)
+	d.resources = slices.DeleteFunc(d.resources, isSelected)
+	d.mutex.Unlock()
 	var errs []error
-	for _, release := range slices.Backward(d.closers) {
-		errs = append(errs, release())
+	for _, r := range slices.Backward(resources) {
+		if isSelected(r) {
+			errs = append(errs, r.release())
+		}
 	}
-	d.backends, d.closers = nil, nil
 	return errors.Join(errs...)
 }

@@ -91,6 +91,7 @@ type fixture struct {
 	attachments    []*testAttachment
 	guest          *blktest.Guest
 	interruptCount int
+	removedSlots   []int
 	// isRecoveryPending is the initial state of each attachment.
 	isRecoveryPending bool
 }
@@ -101,10 +102,19 @@ func (*fixture) DuplicateSockets() []*os.File                 { return nil }
 func (*fixture) ServeDevice(int, *blk.Device) (string, error) { return "", nil }
 func (*fixture) Close() error                                 { return nil }
 
-func (f *fixture) Attach(config client.Config) (Attachment, error) {
+func (f *fixture) RemoveSlot(slot int) error {
+	f.removedSlots = append(f.removedSlots, slot)
+	return nil
+}
+
+func (f *fixture) Attach(_ int, config client.Config) (Attachment, error) {
 	attachment := &testAttachment{storage: blktest.NewHeldStorage(), config: config, isRecoveryPending: f.isRecoveryPending}
 	f.attachments = append(f.attachments, attachment)
 	return attachment, nil
+}
+
+func newDiskSpec(id uint64) *apiv1.DiskSpec {
+	return &apiv1.DiskSpec{Id: id, SizeBytes: 1 << 20, QueueCount: 1, QueueDepth: uint32(testGuestConfig.QueueSize)}
 }
 
 func newFixture(t *testing.T, config Config) *fixture {
@@ -113,9 +123,8 @@ func newFixture(t *testing.T, config Config) *fixture {
 
 func newFixtureWithRecovery(t *testing.T, config Config, isRecoveryPending bool) *fixture {
 	f := &fixture{t: t, isRecoveryPending: isRecoveryPending, manualScheduler: &manualScheduler{now: time.Unix(1e9, 0)}}
-	disk := &apiv1.DiskSpec{SizeBytes: 1 << 20, QueueCount: 1, QueueDepth: uint32(testGuestConfig.QueueSize)}
 	config.Assignment = &nodepb.Assignment{
-		GrantNumber: testGrantNumber, Spec: &apiv1.VmSpec{Disks: []*apiv1.DiskSpec{disk, disk}}, Disks: []*nodepb.DiskAssignment{{}, {}},
+		GrantNumber: testGrantNumber, Spec: &apiv1.VmSpec{Disks: []*apiv1.DiskSpec{newDiskSpec(1), newDiskSpec(2)}}, Disks: []*nodepb.DiskAssignment{{}, {}},
 	}
 	config.Resources, config.Scheduler, config.Logger, config.OnStall = f, f.manualScheduler, slog.New(slog.DiscardHandler), func(string) {}
 	var err error
@@ -129,7 +138,7 @@ func newFixtureWithRecovery(t *testing.T, config Config, isRecoveryPending bool)
 func (f *fixture) startDevice() error {
 	config := f.guest.GetStartConfig()
 	config.Interrupt = func(int) { f.interruptCount++ }
-	return f.set.volumes[0].device.Start(config)
+	return f.set.listVolumes()[0].device.Start(config)
 }
 
 // publishRead does not kick.

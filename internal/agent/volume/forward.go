@@ -21,7 +21,7 @@ type Forwarder struct {
 // NewForwarder is called between Suspend and ExportState. It does no work per request.
 func (s *Set) NewForwarder() *Forwarder {
 	f := &Forwarder{scheduler: s.config.Scheduler, ready: make(chan struct{}, 1)}
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		f.listeners = append(f.listeners, v.attachment.Listen(func() { task.SendSignal(f.ready) }))
 	}
 	return f
@@ -64,13 +64,13 @@ func (f *Forwarder) Run(ctx context.Context, send func(*handoff.Completions) err
 
 // AcceptCompletions takes what the source's Forwarder has sent. It may complete requests.
 func (s *Set) AcceptCompletions(completions *handoff.Completions) {
-	if index := int(completions.DiskIndex); index < len(s.volumes) {
-		s.volumes[index].attachment.AcceptOutcomes(decodeOutcomes(completions))
+	if index := int(completions.DiskIndex); index < len(s.listVolumes()) {
+		s.listVolumes()[index].attachment.AcceptOutcomes(decodeOutcomes(completions))
 	}
 }
 
 func (s *Set) countForwarded() (forwardedCount uint64) {
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		forwardedCount += v.attachment.GetForwardedCount()
 	}
 	return forwardedCount

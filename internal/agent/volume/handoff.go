@@ -22,8 +22,7 @@ func (s *Set) RegisterGrant(done func(knownHosts []string, err error)) {
 				finishTry(err)
 			})
 		}, func(err error) {
-			assignment := s.config.Assignment.Disks[slices.Index(s.volumes, v)]
-			knownHosts = append(knownHosts, handoff.ListPossibleHolders(assignment, knownGrants)...)
+			knownHosts = append(knownHosts, handoff.ListPossibleHolders(v.assignment, knownGrants)...)
 			if tooLow, ok := errors.AsType[*client.GrantTooLowError](err); ok {
 				err = &handoff.StaleGrantError{HighestGrantNumber: tooLow.Highest}
 			}
@@ -37,7 +36,7 @@ func (s *Set) RegisterGrant(done func(knownHosts []string, err error)) {
 
 // CheckQuorum returns an error if some segment has no links to a quorum. It sends nothing.
 func (s *Set) CheckQuorum() error {
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		if !v.attachment.HasQuorum() {
 			return fmt.Errorf("disk %s: %w", v.spec.Name, client.ErrUnreachable)
 		}
@@ -95,7 +94,7 @@ func (s *Set) Drain(done func()) {
 
 // CheckStopped returns an error if a front end has left a device running.
 func (s *Set) CheckStopped() error {
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		if v.isDeviceRunning() {
 			return fmt.Errorf("the VMM has paused the guest without stopping disk %s", v.spec.Name)
 		}
@@ -105,14 +104,14 @@ func (s *Set) CheckStopped() error {
 
 // HasMissedDisconnect is vmm.Config.HasMissedDisconnect.
 func (s *Set) HasMissedDisconnect() bool {
-	return slices.ContainsFunc(s.volumes, func(v *volume) bool { return !v.device.HasHandshake() })
+	return slices.ContainsFunc(s.listVolumes(), func(v *volume) bool { return !v.device.HasHandshake() })
 }
 
 // Suspend forbids starts and stops the devices, without waiting for storage.
 // Afterwards nothing accesses guest memory.
 func (s *Set) Suspend() {
 	s.ForbidStarts()
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		v.suspend()
 	}
 }
@@ -120,7 +119,7 @@ func (s *Set) Suspend() {
 // ExportState returns the state of the suspended disks, which moves with the VM,
 // and the number of requests in it.
 func (s *Set) ExportState() (states []*handoff.DiskState, carriedCount int) {
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		states = append(states, &handoff.DiskState{
 			InflightLog: v.device.ExportLog(), RangeChecksums: v.device.ExportRangeChecksums(), ClientState: v.attachment.ExportState(),
 		})
@@ -131,10 +130,10 @@ func (s *Set) ExportState() (states []*handoff.DiskState, carriedCount int) {
 
 // ImportState loads the result of the source's ExportState.
 func (s *Set) ImportState(states []*handoff.DiskState) error {
-	if len(states) != len(s.volumes) {
-		return fmt.Errorf("the state has %d disks, expected %d", len(states), len(s.volumes))
+	if len(states) != len(s.listVolumes()) {
+		return fmt.Errorf("the state has %d disks, expected %d", len(states), len(s.listVolumes()))
 	}
-	for index, v := range s.volumes {
+	for index, v := range s.listVolumes() {
 		if err := v.importState(states[index]); err != nil {
 			return fmt.Errorf("disk %s: %w", v.spec.Name, err)
 		}
@@ -147,7 +146,7 @@ func (s *Set) ImportState(states []*handoff.DiskState) error {
 
 // ExportStoreStates returns the store client's state of each disk.
 func (s *Set) ExportStoreStates() (states [][]byte) {
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		states = append(states, v.attachment.ExportState())
 	}
 	return states

@@ -39,7 +39,8 @@ func (s *Set) grantReadCredit() {
 // kickDevices begins with another disk each time, since the first may use all read credit.
 func (s *Set) kickDevices() {
 	s.firstKickedIndex++
-	for offset := range s.volumes {
-		s.volumes[(s.firstKickedIndex+offset)%len(s.volumes)].device.KickAll()
+	volumes := s.listVolumes()
+	for offset := range volumes {
+		volumes[(s.firstKickedIndex+offset)%len(volumes)].device.KickAll()
 	}
 }

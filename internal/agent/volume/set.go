@@ -2,10 +2,10 @@ package volume
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"drainless/internal/agent/task"
@@ -47,16 +47,18 @@ type Config struct {
 	OnStall func(reason string)
 }
 
-// Set is the disks of one VM instance, which a handoff moves together.
+// Set is the disks of one VM instance, by disk id. A handoff moves them together.
 //
 // Invariant: whatever a front end asks for, a disk raises its fence only between
 // PermitStarts and the next ForbidStarts or Suspend.
 //
-// Open and Close may block. HoldStoppedDisks and the methods with a done function
+// Open, AddVolume, RemoveVolume and Close may block.
+// HoldStoppedDisks and the methods with a done function
 // are for callbacks of the Scheduler, and the others for any goroutine.
 type Set struct {
-	config     Config
-	volumes    []*volume
+	config Config
+	// volumes is in the order of the assignment, and then of AddVolume. It is replaced under mutex, never modified.
+	volumes    atomic.Pointer[[]*volume]
 	readCredit blk.ReadCredit
 	// These are used by callbacks only.
 	isHoldScheduled bool
@@ -77,17 +79,14 @@ type Set struct {
 func Open(config Config, isStartPermitted bool) (*Set, error) {
 	s := &Set{config: config, isStartPermitted: isStartPermitted}
 	// The list is complete before the first volume can cause a callback.
-	for _, spec := range config.Assignment.Spec.Disks {
-		s.volumes = append(s.volumes, &volume{set: s, spec: spec})
+	var volumes []*volume
+	for index, spec := range config.Assignment.Spec.Disks {
+		volumes = append(volumes, &volume{set: s, slot: index, spec: spec, assignment: config.Assignment.Disks[index]})
 	}
-	for index, v := range s.volumes {
-		err := v.attachStorage(index)
-		if err == nil {
-			v.attachment.SetCurrentOwner(isStartPermitted)
-			err = v.serveDevice(index)
-		}
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("open disk %s: %w", v.spec.Name, err), s.Close())
+	s.volumes.Store(&volumes)
+	for _, v := range volumes {
+		if err := v.openResources(config.IsAdoptedBeforeHold); err != nil {
+			return nil, errors.Join(err, s.Close())
 		}
 	}
 	if config.IsAdoptedBeforeHold && !s.isRecoveryPending() {
@@ -95,7 +94,7 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 	}
 	if config.CanLoseNotifications {
 		s.pollUntil(func() bool {
-			for _, v := range s.volumes {
+			for _, v := range s.listVolumes() {
 				v.device.RepeatNotifications()
 			}
 			return false
@@ -106,7 +105,7 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 
 // ListSocketPaths returns the sockets in the order of the disks.
 func (s *Set) ListSocketPaths() (paths []string) {
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		paths = append(paths, v.socketPath)
 	}
 	return paths
@@ -122,7 +121,7 @@ func (s *Set) PermitStarts() {
 // setStartPermission is called with mutex held.
 func (s *Set) setStartPermission(isPermitted bool) {
 	s.isStartPermitted = isPermitted
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		v.attachment.SetCurrentOwner(isPermitted)
 	}
 }
@@ -155,13 +154,13 @@ func (s *Set) HoldStoppedDisks() {
 		return
 	}
 	s.isHoldScheduled = true
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		s.pollUntil(func() bool {
 			if !v.isHeld && !v.isDeviceRunning() {
 				testhook.MarkBranch("volume.hold_stopped_disk")
 				v.startHold()
 			}
-			return v.isHeld
+			return v.isHeld || v.isRemoved.Load()
 		})
 	}
 }
@@ -173,26 +172,34 @@ func (s *Set) BlockIntakeUntilHeld() { s.setIntakeBlocked(true) }
 // isRecoveryPending is true at least until the guest's boot has fenced every disk, on any host.
 // An adoption or a handoff then continues the wait of BlockIntakeUntilHeld.
 func (s *Set) isRecoveryPending() bool {
-	return slices.ContainsFunc(s.volumes, func(v *volume) bool { return v.attachment.IsRecoveryPending() })
+	return slices.ContainsFunc(s.listVolumes(), func(v *volume) bool { return v.attachment.IsRecoveryPending() })
 }
 
 func (s *Set) setIntakeBlocked(isBlocked bool) {
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		v.device.SetIntakeBlocked(isBlocked)
 	}
 }
 
 func (s *Set) handleHeld(held *volume) {
 	held.isHeld = true
-	if !slices.ContainsFunc(s.volumes, func(v *volume) bool { return !v.isHeld }) {
+	s.reportIfHeld()
+}
+
+func (s *Set) reportIfHeld() {
+	if !slices.ContainsFunc(s.listVolumes(), func(v *volume) bool { return !v.isHeld }) {
 		s.setIntakeBlocked(false)
 		s.config.OnHeld(s.countForwarded())
 	}
 }
 
-// UpdateSegments installs newer segment configurations of disk index.
-func (s *Set) UpdateSegments(index int, tokens [][]byte) error {
-	return s.volumes[index].attachment.UpdateSegments(tokens)
+// UpdateSegments installs newer segment configurations of one disk.
+func (s *Set) UpdateSegments(diskID uint64, tokens [][]byte) error {
+	v, err := s.findVolume(diskID)
+	if err != nil {
+		return err
+	}
+	return v.attachment.UpdateSegments(tokens)
 }
 
 // Close disconnects the front ends and releases the Resources.
@@ -220,8 +227,8 @@ func (s *Set) pollUntil(isDone func() bool) {
 // runOnAll starts an operation on each volume, which calls finish once from a
 // callback. done gets the first error at once, or nil after the last success.
 func (s *Set) runOnAll(start func(v *volume, finish func(error)), done func(error)) {
-	remainingCount := len(s.volumes)
-	for _, v := range s.volumes {
+	remainingCount := len(s.listVolumes())
+	for _, v := range s.listVolumes() {
 		start(v, func(err error) {
 			if remainingCount--; remainingCount == 0 || err != nil && remainingCount > 0 {
 				remainingCount = 0

@@ -104,10 +104,10 @@ func TestReadLimitPacesReadsUntilItIsRemoved(t *testing.T) {
 	for range 10 {
 		f.publishRead()
 	}
-	f.set.volumes[0].device.KickAll()
+	f.set.listVolumes()[0].device.KickAll()
 	f.runFor(2*time.Second - readCreditInterval)
 	require.Len(t, f.getStorage().GetPending(), 4)
-	require.Equal(t, 10, f.set.volumes[0].device.GetPendingCount(), "a handoff carries the waiting reads")
+	require.Equal(t, 10, f.set.listVolumes()[0].device.GetPendingCount(), "a handoff carries the waiting reads")
 
 	f.set.LimitReads(0)
 	f.runFor(0)

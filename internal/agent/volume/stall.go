@@ -34,7 +34,7 @@ func (v *volume) reportStall() {
 	if v.isStalled() && v.onStall != nil {
 		v.set.postCallback(v.onStall)
 	}
-	for _, stalled := range v.set.volumes {
+	for _, stalled := range v.set.listVolumes() {
 		if needsOperator(stalled.stall) {
 			config.OnStall(fmt.Sprintf("disk %s: %s", stalled.spec.Name, stalled.stall))
 			return
@@ -45,7 +45,7 @@ func (v *volume) reportStall() {
 
 // ListStallReasons returns one reason for each disk that waits. It is for callbacks.
 func (s *Set) ListStallReasons() (reasons []client.StallReason) {
-	for _, v := range s.volumes {
+	for _, v := range s.listVolumes() {
 		if v.stall.Reason != "" {
 			reasons = append(reasons, v.stall.Reason)
 		}

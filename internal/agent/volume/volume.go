@@ -12,6 +12,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/virtio/blk"
@@ -41,26 +42,32 @@ type Attachment interface {
 
 // Resources gives the volumes of one Set their memory and connections.
 type Resources interface {
-	// MapState and MapLog return memory of disk index that survives the agent.
-	MapState(index, sizeBytes int) ([]byte, error)
-	MapLog(index, sizeBytes int) ([]byte, error)
-	Attach(config client.Config) (Attachment, error)
-	// ServeDevice offers the device of disk index to a front end.
-	ServeDevice(index int, device *blk.Device) (socketPath string, err error)
+	// MapState and MapLog return memory of the disk in slot that survives the agent.
+	MapState(slot, sizeBytes int) ([]byte, error)
+	MapLog(slot, sizeBytes int) ([]byte, error)
+	Attach(slot int, config client.Config) (Attachment, error)
+	// ServeDevice offers the device of the disk in slot to a front end.
+	ServeDevice(slot int, device *blk.Device) (socketPath string, err error)
 	// DuplicateSockets is vmm.Config.DuplicateDiskSockets.
 	DuplicateSockets() []*os.File
+	// RemoveSlot releases what the other methods have returned for slot, and discards its memory.
+	RemoveSlot(slot int) error
 	// Close releases everything that the other methods have returned.
 	Close() error
 }
 
 // volume is the path from one socket to the store.
 type volume struct {
-	set         *Set
+	set *Set
+	// slot names the files and the socket, and is constant while a front end has the disk.
+	slot        int
 	spec        *apiv1.DiskSpec
+	assignment  *nodepb.DiskAssignment
 	socketPath  string
 	attachment  Attachment
 	device      *blk.Device
 	latestStall atomic.Pointer[client.Stall]
+	isRemoved   atomic.Bool
 	// These are used by callbacks only.
 	isHeld bool
 	stall  client.Stall
@@ -74,15 +81,28 @@ type volume struct {
 	holdSession vdisk.Session
 }
 
-func (v *volume) attachStorage(index int) error {
-	config := &v.set.config
-	assignment := config.Assignment.Disks[index]
-	state, err := config.Resources.MapState(index, client.StateBytes)
+func (v *volume) openResources(isIntakeBlocked bool) error {
+	err := v.attachStorage()
+	if err == nil {
+		v.set.mutex.Lock()
+		v.attachment.SetCurrentOwner(v.set.isStartPermitted)
+		v.set.mutex.Unlock()
+		err = v.serveDevice(isIntakeBlocked)
+	}
+	if err != nil {
+		return fmt.Errorf("open disk %s: %w", v.spec.Name, err)
+	}
+	return nil
+}
+
+func (v *volume) attachStorage() error {
+	config, assignment := &v.set.config, v.assignment
+	state, err := config.Resources.MapState(v.slot, client.StateBytes)
 	if err != nil {
 		return err
 	}
 	// The callbacks run on the goroutine of a store link, which must not wait for a VM.
-	v.attachment, err = config.Resources.Attach(client.Config{
+	v.attachment, err = config.Resources.Attach(v.slot, client.Config{
 		Grant:     assignment.Grant,
 		Segments:  slices.Clone(assignment.Segments),
 		State:     state,
@@ -103,14 +123,14 @@ func (v *volume) attachStorage(index int) error {
 	return nil
 }
 
-func (v *volume) serveDevice(index int) error {
+func (v *volume) serveDevice(isIntakeBlocked bool) error {
 	config := &v.set.config
 	queueCount, queueSize := int(v.spec.QueueCount), getQueueSize(v.spec)
 	logBytes := blk.GetLogBytes(queueCount, queueSize)
 	if config.CanExceedQueueDepth {
 		logBytes = blk.GetLogBytes(queueCount, blk.MaxQueueSize)
 	}
-	log, err := config.Resources.MapLog(index, logBytes)
+	log, err := config.Resources.MapLog(v.slot, logBytes)
 	if err != nil {
 		return err
 	}
@@ -129,8 +149,8 @@ func (v *volume) serveDevice(index int) error {
 		OnFailure:     func(err error) { config.Logger.Error("the device has stopped", "disk", v.spec.Name, "error", err) },
 	})
 	if err == nil {
-		v.device.SetIntakeBlocked(config.IsAdoptedBeforeHold)
-		v.socketPath, err = config.Resources.ServeDevice(index, v.device)
+		v.device.SetIntakeBlocked(isIntakeBlocked)
+		v.socketPath, err = config.Resources.ServeDevice(v.slot, v.device)
 	}
 	return err
 }
@@ -154,7 +174,7 @@ func (v *volume) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Se
 
 // startSession is the only way to raise the fence. It is called with Set.mutex held.
 func (v *volume) startSession(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
-	if !v.set.isStartPermitted {
+	if !v.set.isStartPermitted || v.isRemoved.Load() {
 		return nil, ErrStartForbidden
 	}
 	v.set.hasStarted = true

@@ -98,7 +98,7 @@ func (b *backend) MapState(_, sizeBytes int) ([]byte, error) {
 
 func (b *backend) MapLog(_, sizeBytes int) ([]byte, error) { return mapFile(&b.files.log, sizeBytes) }
 
-func (b *backend) Attach(config client.Config) (_ volume.Attachment, err error) {
+func (b *backend) Attach(_ int, config client.Config) (_ volume.Attachment, err error) {
 	w, onDeposed := b.agent.world, config.OnDeposed
 	config.OnHeld = func(epoch vdisk.Epoch) { w.oracle.recordHold(b.files.guest.getBoot(), epoch) }
 	config.OnDeposed = func(fence vdisk.Epoch) {
@@ -118,6 +118,9 @@ func (b *backend) ServeDevice(_ int, device *blk.Device) (string, error) {
 	b.files.guest.scheduleDeviceStart(0)
 	return "", nil
 }
+
+// RemoveSlot implements volume.Resources for a VM with one disk.
+func (b *backend) RemoveSlot(int) error { return b.Close() }
 
 func (b *backend) Close() error {
 	b.stopDevice()

@@ -1,0 +1,73 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
+)
+
+// listVolumes returns a slice that must not be modified.
+func (s *Set) listVolumes() []*volume { return *s.volumes.Load() }
+
+func (s *Set) findVolume(diskID uint64) (*volume, error) {
+	for _, v := range s.listVolumes() {
+		if v.spec.Id == diskID {
+			return v, nil
+		}
+	}
+	return nil, fmt.Errorf("the VM has no disk %s", vdisk.ID(diskID))
+}
+
+// AddVolume serves another disk in a free slot. As in a cold start, RegisterGrant must precede
+// the start of its device, which takes no request until the disk is held.
+//
+// AddVolume and RemoveVolume must not overlap each other, Close or a handoff.
+func (s *Set) AddVolume(slot int, spec *apiv1.DiskSpec, assignment *nodepb.DiskAssignment) (socketPath string, err error) {
+	for _, v := range s.listVolumes() {
+		if v.slot == slot || v.spec.Id == spec.Id {
+			return "", fmt.Errorf("cannot add disk %s in slot %d, because disk %s is in slot %d", vdisk.ID(spec.Id), slot, vdisk.ID(v.spec.Id), v.slot)
+		}
+	}
+	added := &volume{set: s, slot: slot, spec: spec, assignment: assignment}
+	if err := added.openResources(true); err != nil {
+		return "", errors.Join(err, s.config.Resources.RemoveSlot(slot))
+	}
+	s.replaceVolumes(append(slices.Clone(s.listVolumes()), added))
+	return added.socketPath, nil
+}
+
+// RemoveVolume abandons the pending requests of one disk, frees its slot, and returns its element of ExportStoreStates.
+func (s *Set) RemoveVolume(diskID uint64) (storeState []byte, err error) {
+	removed, err := s.findVolume(diskID)
+	if err != nil {
+		return nil, err
+	}
+	remaining := slices.DeleteFunc(slices.Clone(s.listVolumes()), func(v *volume) bool { return v == removed })
+	if len(remaining) == 0 {
+		return nil, fmt.Errorf("cannot remove disk %s, which is the VM's last one", vdisk.ID(diskID))
+	}
+	removed.isRemoved.Store(true)
+	s.replaceVolumes(remaining)
+	removed.suspend()
+	storeState = removed.attachment.ExportState()
+	err = s.config.Resources.RemoveSlot(removed.slot)
+	// The disk may have been the only one that was stalled or not held.
+	removed.recordStall(client.Stall{})
+	s.postCallback(func() {
+		if !removed.isHeld {
+			s.reportIfHeld()
+		}
+	})
+	return storeState, err
+}
+
+func (s *Set) replaceVolumes(volumes []*volume) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.volumes.Store(&volumes)
+}
