@@ -21,8 +21,9 @@ func (a *agent) verifyAssignment(assignment *nodepb.Assignment, source string) e
 	if err := drivers.ValidateSpec(spec); err != nil {
 		return err
 	}
-	if len(assignment.Disks) != len(spec.Disks) {
-		return fmt.Errorf("the assignment has grants for %d disks, expected %d", len(assignment.Disks), len(spec.Disks))
+	diskSpecs := spec.ListStoreDisks()
+	if len(assignment.Disks) != len(diskSpecs) {
+		return fmt.Errorf("the assignment has grants for %d disks, expected %d", len(assignment.Disks), len(diskSpecs))
 	}
 	for index, disk := range assignment.Disks {
 		grant, err := vdisk.VerifyToken[vdisk.Grant](a.config.Credentials.GrantVerifier(), disk.Grant)
@@ -30,7 +31,7 @@ func (a *agent) verifyAssignment(assignment *nodepb.Assignment, source string) e
 			return fmt.Errorf("grant of disk %d: %w", index, err)
 		}
 		expected := vdisk.Grant{
-			Disk:    vdisk.ID(spec.Disks[index].Id),
+			Disk:    vdisk.ID(diskSpecs[index].Id),
 			Number:  assignment.GrantNumber,
 			Host:    a.machineConfig.Host,
 			BootID:  assignment.BootId,

@@ -74,7 +74,7 @@ func countMigrationDescriptors(spec *apiv1.VmSpec) int {
 
 func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {
 	queueCount := countQueues(spec)
-	neededCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.Nics) + descriptorsPerDisk*len(spec.Disks) + descriptorsPerQueue*queueCount
+	neededCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.Nics) + descriptorsPerDisk*len(spec.ListStoreDisks()) + descriptorsPerQueue*queueCount
 	b.admissionMutex.Lock()
 	defer b.admissionMutex.Unlock()
 	var usedCount, migrationCount, instanceCount int

@@ -52,7 +52,7 @@ func (d *instanceDirectory) LoadAssignment() (*nodepb.Assignment, error) {
 	if err := proto.Unmarshal(contents, assignment); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
-	if diskCount := len(assignment.GetSpec().GetDisks()); diskCount == 0 || diskCount != len(assignment.Disks) {
+	if diskCount := len(assignment.GetSpec().ListStoreDisks()); diskCount == 0 || diskCount != len(assignment.Disks) {
 		return nil, fmt.Errorf("%s has %d disks and %d grants", path, diskCount, len(assignment.Disks))
 	}
 	return assignment, nil

@@ -111,6 +111,27 @@ func (m *Machine) continueColdStart(knownHosts []string, err error) {
 	m.copy.stopWaiters = append(m.copy.stopWaiters, func() {
 		coldStart.sendReplies(NewReply(errors.New(m.record.EndReason)))
 	})
+	starting := m.copy
+	preparer, ok := starting.Copy.(BootPreparer)
+	if !ok {
+		m.bootGuest(coldStart)
+		return
+	}
+	preparer.PrepareBoot(func() {
+		if m.copy == starting && !m.record.IsStopping {
+			m.bootGuest(coldStart)
+		}
+	})
+}
+
+// BootPreparer is a Copy whose cold start may have to read its disks before the Resume.
+type BootPreparer interface {
+	// PrepareBoot follows the saved right to run, and may wait for the store without a timeout.
+	// done may run before it returns. The Resume reports any failure.
+	PrepareBoot(done func())
+}
+
+func (m *Machine) bootGuest(coldStart *coldStartState) {
 	m.resumeGuest(func() {
 		m.reportCopy()
 		coldStart.sendReplies(NewReply(nil))

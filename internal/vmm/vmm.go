@@ -82,9 +82,11 @@ type Config struct {
 	// OnGuestState is called from one goroutine whenever the state of a guest that
 	// can still run changes. It does not block, and may be nil.
 	OnGuestState func(state apiv1.GuestState, detail string)
-	// UEFIVariables is the last value of OnUEFIVariables before a cold start, if any.
+	// Flash is nil without Spec.UefiVariablesDisk.
+	Flash *Flash
+	// UEFIVariables is the last value of OnUEFIVariables before a cold start, if any. An empty Flash gets them.
 	UEFIVariables []byte
-	// OnUEFIVariables gets the variables after a change, at the latest in Instance.Close. It may be nil.
+	// OnUEFIVariables gets the variables of a VM without Flash after a change, at the latest in Instance.Close. It may be nil.
 	OnUEFIVariables func(compressed []byte)
 }
 

@@ -143,12 +143,17 @@ func Launch(host *Host, directory Directory, assignment *nodepb.Assignment, prep
 		if !config.IsIncoming {
 			volumes.BlockIntakeUntilHeld()
 		}
-		config.DiskSockets = volumes.ListSocketPaths()
-		guest, err = host.Driver.Launch(ctx, config)
+		connectVolumes(&config, volumes)
+		if guest, err = host.Driver.Launch(ctx, config); err == nil && isBootPending(volumes) {
+			guest, err = nil, i.endTrialLaunch(guest)
+		}
 		return err
 	}, done: func(err error) {
-		i.volumes = volumes
-		i.finishOpening(guest, err)
+		if i.volumes = volumes; err == nil && guest == nil {
+			i.state = max(i.state, stateConnecting)
+		} else {
+			i.finishOpening(guest, err)
+		}
 		done(markIncompatible(handoff.SideDestination, err))
 	}})
 	return i
@@ -183,13 +188,17 @@ func (i *Instance) adoptVolumes(isRunning bool) {
 		}
 		i.state, i.assignment, i.volumes = max(i.state, stateConnecting), assignment, volumes
 		i.host.Machine.HandleDiskStall(i, "")
-		i.adoptGuest()
+		if isRunning && isBootPending(volumes) {
+			i.launchWithFlash(true, func() {})
+		} else {
+			i.adoptGuest()
+		}
 	}})
 }
 
 func (i *Instance) adoptGuest() {
 	config := i.newVMMConfig(i.assignment)
-	config.DiskSockets = i.volumes.ListSocketPaths()
+	connectVolumes(&config, i.volumes)
 	config.KeepsFirstStepForbidden, config.HasMissedDisconnect = i.wasFirstStepForbidden, i.volumes.HasMissedDisconnect
 	var guest vmm.Instance
 	var pauseTime time.Time

@@ -19,7 +19,7 @@ func (i *Instance) updateSegments(diskID uint64, tokens [][]byte) {
 		isReady: func() bool { return i.volumes != nil && !i.isUpdatingSegments },
 		begin:   func() { i.isUpdatingSegments = true },
 		work: func(context.Context) error {
-			index := slices.IndexFunc(i.assignment.Spec.Disks, func(disk *apiv1.DiskSpec) bool { return disk.Id == diskID })
+			index := slices.IndexFunc(i.assignment.Spec.ListStoreDisks(), func(disk *apiv1.DiskSpec) bool { return disk.Id == diskID })
 			if index < 0 {
 				return nil
 			}

@@ -264,6 +264,10 @@ func (t *Transfer) LimitDiskReads(bytesPerSecond uint64) { t.volumes.LimitReads(
 // ReportSelfStop implements vmm.Stream.
 func (t *Transfer) ReportSelfStop(startTime time.Time) {
 	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.SelfStopNs = max(0, int64(t.pauseTime.Sub(startTime))) })
+	if err := t.volumes.CheckFlashWait(startTime, t.config.MaxPause); err != nil {
+		// The store's latency counts against neither host.
+		t.config.Scheduler.RunCallback(func() { t.config.Machine.FailTransfer(t.attemptID, attributeToLink(err)) })
+	}
 }
 
 // WaitForPausePermission implements vmm.Stream.

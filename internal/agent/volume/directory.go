@@ -86,13 +86,18 @@ func (d *Directory) Attach(slot int, config client.Config) (Attachment, error) {
 	return attachment, nil
 }
 
+// replaceSocket listens at path, where an earlier agent may have listened.
+func replaceSocket(path string) (net.Listener, error) {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return net.Listen("unix", path)
+}
+
 // ServeDevice implements Resources.
 func (d *Directory) ServeDevice(slot int, device *blk.Device) (socketPath string, err error) {
 	socketPath = d.getFilePath(slot, socketExtension)
-	if err := os.Remove(socketPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	listener, err := net.Listen("unix", socketPath)
+	listener, err := replaceSocket(socketPath)
 	if err != nil {
 		return "", err
 	}

@@ -14,7 +14,7 @@ import (
 // RegisterGrant is handoff.Copy.RegisterGrant.
 func (s *Set) RegisterGrant(done func(knownHosts []string, err error)) {
 	var knownHosts []string
-	s.runOnAll(func(v *volume, finish func(error)) {
+	runOnAll(s.listVolumes(), func(v *volume, finish func(error)) {
 		var knownGrants []vdisk.Grant
 		s.runWithRedial(func(finishTry func(error)) {
 			v.attachment.Register(func(registration client.Registration, err error) {
@@ -48,7 +48,7 @@ func (s *Set) CheckQuorum() error {
 func (s *Set) QueryFence(done func(grantNumber uint32)) {
 	var highest vdisk.Epoch
 	reportHighest := sync.OnceFunc(func() { done(highest.GrantNumber()) })
-	s.runOnAll(func(v *volume, finish func(error)) {
+	runOnAll(s.listVolumes(), func(v *volume, finish func(error)) {
 		v.attachment.QueryFence(func(fence vdisk.Epoch) {
 			s.postCallback(func() {
 				if highest = max(highest, fence); highest.GrantNumber() > s.config.Assignment.GrantNumber {
@@ -64,7 +64,7 @@ func (s *Set) QueryFence(done func(grantNumber uint32)) {
 // completed. A device that stays stopped has no replay running. A stalled disk
 // counts as done, since its replays may be able to complete only on another host.
 func (s *Set) NotifyReplayed(done func()) {
-	s.runOnAll(func(v *volume, finish func(error)) {
+	runOnAll(s.listBlockVolumes(), func(v *volume, finish func(error)) {
 		isFinished := false
 		finishOnce := sync.OnceFunc(func() {
 			isFinished = true
@@ -87,14 +87,14 @@ func (s *Set) NotifyReplayed(done func()) {
 
 // Drain calls done once no request is pending.
 func (s *Set) Drain(done func()) {
-	s.runOnAll(func(v *volume, finish func(error)) {
+	runOnAll(s.listBlockVolumes(), func(v *volume, finish func(error)) {
 		v.device.Drain(func() { s.postCallback(func() { finish(nil) }) })
 	}, func(error) { done() })
 }
 
 // CheckStopped returns an error if a front end has left a device running.
 func (s *Set) CheckStopped() error {
-	for _, v := range s.listVolumes() {
+	for _, v := range s.listBlockVolumes() {
 		if v.isDeviceRunning() {
 			return fmt.Errorf("the VMM has paused the guest without stopping disk %s", v.spec.Name)
 		}
@@ -104,7 +104,7 @@ func (s *Set) CheckStopped() error {
 
 // HasMissedDisconnect is vmm.Config.HasMissedDisconnect.
 func (s *Set) HasMissedDisconnect() bool {
-	return slices.ContainsFunc(s.listVolumes(), func(v *volume) bool { return !v.device.HasHandshake() })
+	return slices.ContainsFunc(s.listBlockVolumes(), func(v *volume) bool { return !v.device.HasHandshake() })
 }
 
 // Suspend forbids starts and stops the devices, without waiting for storage.
@@ -120,10 +120,14 @@ func (s *Set) Suspend() {
 // and the number of requests in it.
 func (s *Set) ExportState() (states []*handoff.DiskState, carriedCount int) {
 	for _, v := range s.listVolumes() {
-		states = append(states, &handoff.DiskState{
-			InflightLog: v.device.ExportLog(), RangeChecksums: v.device.ExportRangeChecksums(), ClientState: v.attachment.ExportState(),
-		})
-		carriedCount += v.device.GetPendingCount()
+		state := &handoff.DiskState{ClientState: v.attachment.ExportState()}
+		if v.isFlash() {
+			state.InflightLog = s.flash.ExportLog()
+		} else {
+			state.InflightLog, state.RangeChecksums = v.device.ExportLog(), v.device.ExportRangeChecksums()
+			carriedCount += v.device.GetPendingCount()
+		}
+		states = append(states, state)
 	}
 	return states, carriedCount
 }

@@ -28,6 +28,9 @@ func (s *Set) findVolume(diskID uint64) (*volume, error) {
 //
 // AddVolume and RemoveVolume must not overlap each other, Close or a handoff.
 func (s *Set) AddVolume(slot int, spec *apiv1.DiskSpec, assignment *nodepb.DiskAssignment) (socketPath string, err error) {
+	if slot < 0 || slot >= flashSlot {
+		return "", fmt.Errorf("slot is %d, expected 0 to %d", slot, flashSlot-1)
+	}
 	for _, v := range s.listVolumes() {
 		if v.slot == slot || v.spec.Id == spec.Id {
 			return "", fmt.Errorf("cannot add disk %s in slot %d, because disk %s is in slot %d", vdisk.ID(spec.Id), slot, vdisk.ID(v.spec.Id), v.slot)
@@ -47,10 +50,10 @@ func (s *Set) RemoveVolume(diskID uint64) (storeState []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	remaining := slices.DeleteFunc(slices.Clone(s.listVolumes()), func(v *volume) bool { return v == removed })
-	if len(remaining) == 0 {
-		return nil, fmt.Errorf("cannot remove disk %s, which is the VM's last one", vdisk.ID(diskID))
+	if removed.isFlash() || len(s.listBlockVolumes()) == 1 {
+		return nil, fmt.Errorf("cannot remove disk %s, which has the VM's UEFI variables or is its last one", vdisk.ID(diskID))
 	}
+	remaining := slices.DeleteFunc(slices.Clone(s.listVolumes()), func(v *volume) bool { return v == removed })
 	removed.isRemoved.Store(true)
 	s.replaceVolumes(remaining)
 	removed.suspend()

@@ -16,7 +16,7 @@ type Latencies struct {
 
 // ListLatencies returns one element for each disk.
 func (s *Set) ListLatencies() (latencies []Latencies) {
-	for _, v := range s.listVolumes() {
+	for _, v := range s.listBlockVolumes() {
 		reads, writes := v.device.GetHistograms()
 		latencies = append(latencies, Latencies{v.spec.Id, reads, writes})
 	}
@@ -33,7 +33,7 @@ func addImpact(total *apiv1.DiskImpact, impact blk.Impact) *apiv1.DiskImpact {
 // TakeImpact is blk.Device.TakeImpact over all disks.
 func (s *Set) TakeImpact() *apiv1.DiskImpact {
 	total := &apiv1.DiskImpact{}
-	for _, v := range s.listVolumes() {
+	for _, v := range s.listBlockVolumes() {
 		addImpact(total, v.device.TakeImpact())
 	}
 	return total
@@ -41,7 +41,7 @@ func (s *Set) TakeImpact() *apiv1.DiskImpact {
 
 // IsReplaying reports whether a running disk has a carried request pending.
 func (s *Set) IsReplaying() bool {
-	for _, v := range s.listVolumes() {
+	for _, v := range s.listBlockVolumes() {
 		if v.device.IsReplaying() {
 			return true
 		}
@@ -52,6 +52,9 @@ func (s *Set) IsReplaying() bool {
 // AddTimings completes the result of ExportState just before it is sent.
 func (s *Set) AddTimings(states []*handoff.DiskState, roundTrip time.Duration) {
 	for index, v := range s.listVolumes() {
+		if v.isFlash() {
+			continue
+		}
 		timing := v.device.ExportTiming()
 		states[index].Timing = &handoff.DiskTiming{
 			Impact: addImpact(&apiv1.DiskImpact{}, timing.Impact), CurrentStallNs: int64(timing.CurrentStall),

@@ -48,7 +48,7 @@ func (s *Set) runWithRedial(start func(finish func(error)), done func(error)) {
 // ProbeQuorum exchanges full-size messages with a quorum of every segment. It
 // raises no fence and waits for no storage.
 func (s *Set) ProbeQuorum(done func(error)) {
-	s.runOnAll(func(v *volume, finish func(error)) { s.runWithRedial(v.attachment.Probe, finish) }, func(err error) {
+	runOnAll(s.listVolumes(), func(v *volume, finish func(error)) { s.runWithRedial(v.attachment.Probe, finish) }, func(err error) {
 		if err == nil {
 			s.lastProbeTime = s.config.Scheduler.Now()
 		}

@@ -39,7 +39,7 @@ func (s *Set) grantReadCredit() {
 // kickDevices begins with another disk each time, since the first may use all read credit.
 func (s *Set) kickDevices() {
 	s.firstKickedIndex++
-	volumes := s.listVolumes()
+	volumes := s.listBlockVolumes()
 	for offset := range volumes {
 		volumes[(s.firstKickedIndex+offset)%len(volumes)].device.KickAll()
 	}

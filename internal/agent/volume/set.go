@@ -60,6 +60,8 @@ type Set struct {
 	// volumes is in the order of the assignment, and then of AddVolume. It is replaced under mutex, never modified.
 	volumes    atomic.Pointer[[]*volume]
 	readCredit blk.ReadCredit
+	// flash is the device of the volume in flashSlot, or nil.
+	flash *Flash
 	// These are used by callbacks only.
 	isHoldScheduled bool
 	lastProbeTime   time.Time
@@ -80,7 +82,7 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 	s := &Set{config: config, isStartPermitted: isStartPermitted}
 	// The list is complete before the first volume can cause a callback.
 	var volumes []*volume
-	for index, spec := range config.Assignment.Spec.Disks {
+	for index, spec := range config.Assignment.Spec.ListStoreDisks() {
 		volumes = append(volumes, &volume{set: s, slot: index, spec: spec, assignment: config.Assignment.Disks[index]})
 	}
 	s.volumes.Store(&volumes)
@@ -94,7 +96,7 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 	}
 	if config.CanLoseNotifications {
 		s.pollUntil(func() bool {
-			for _, v := range s.listVolumes() {
+			for _, v := range s.listBlockVolumes() {
 				v.device.RepeatNotifications()
 			}
 			return false
@@ -105,7 +107,7 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 
 // ListSocketPaths returns the sockets in the order of the disks.
 func (s *Set) ListSocketPaths() (paths []string) {
-	for _, v := range s.listVolumes() {
+	for _, v := range s.listBlockVolumes() {
 		paths = append(paths, v.socketPath)
 	}
 	return paths
@@ -150,11 +152,14 @@ func (s *Set) ForbidFirstStart(confirm func() bool) bool {
 // is complete only once they are held. It must follow the guest's first step: an
 // earlier fence would rule out a rollback if the VMM then dies.
 func (s *Set) HoldStoppedDisks() {
+	if s.flash != nil {
+		_ = s.flash.Start() // It fails only if this host has lost the right to run the VM.
+	}
 	if !s.config.CanStayStopped || s.isHoldScheduled {
 		return
 	}
 	s.isHoldScheduled = true
-	for _, v := range s.listVolumes() {
+	for _, v := range s.listBlockVolumes() {
 		s.pollUntil(func() bool {
 			if !v.isHeld && !v.isDeviceRunning() {
 				testhook.MarkBranch("volume.hold_stopped_disk")
@@ -172,11 +177,11 @@ func (s *Set) BlockIntakeUntilHeld() { s.setIntakeBlocked(true) }
 // isRecoveryPending is true at least until the guest's boot has fenced every disk, on any host.
 // An adoption or a handoff then continues the wait of BlockIntakeUntilHeld.
 func (s *Set) isRecoveryPending() bool {
-	return slices.ContainsFunc(s.listVolumes(), func(v *volume) bool { return v.attachment.IsRecoveryPending() })
+	return slices.ContainsFunc(s.listBlockVolumes(), func(v *volume) bool { return v.attachment.IsRecoveryPending() })
 }
 
 func (s *Set) setIntakeBlocked(isBlocked bool) {
-	for _, v := range s.listVolumes() {
+	for _, v := range s.listBlockVolumes() {
 		v.device.SetIntakeBlocked(isBlocked)
 	}
 }
@@ -207,6 +212,9 @@ func (s *Set) Close() error {
 	s.mutex.Lock()
 	s.isStartPermitted, s.isClosed = false, true
 	s.mutex.Unlock()
+	if s.flash != nil {
+		s.flash.Close()
+	}
 	return s.config.Resources.Close()
 }
 
@@ -226,9 +234,9 @@ func (s *Set) pollUntil(isDone func() bool) {
 
 // runOnAll starts an operation on each volume, which calls finish once from a
 // callback. done gets the first error at once, or nil after the last success.
-func (s *Set) runOnAll(start func(v *volume, finish func(error)), done func(error)) {
-	remainingCount := len(s.listVolumes())
-	for _, v := range s.listVolumes() {
+func runOnAll(volumes []*volume, start func(v *volume, finish func(error)), done func(error)) {
+	remainingCount := len(volumes)
+	for _, v := range volumes {
 		start(v, func(err error) {
 			if remainingCount--; remainingCount == 0 || err != nil && remainingCount > 0 {
 				remainingCount = 0

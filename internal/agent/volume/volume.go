@@ -60,11 +60,12 @@ type Resources interface {
 type volume struct {
 	set *Set
 	// slot names the files and the socket, and is constant while a front end has the disk.
-	slot        int
-	spec        *apiv1.DiskSpec
-	assignment  *nodepb.DiskAssignment
-	socketPath  string
-	attachment  Attachment
+	slot       int
+	spec       *apiv1.DiskSpec
+	assignment *nodepb.DiskAssignment
+	socketPath string
+	attachment Attachment
+	// device is nil in flashSlot.
 	device      *blk.Device
 	latestStall atomic.Pointer[client.Stall]
 	isRemoved   atomic.Bool
@@ -124,6 +125,9 @@ func (v *volume) attachStorage() error {
 }
 
 func (v *volume) serveDevice(isIntakeBlocked bool) error {
+	if v.isFlash() {
+		return v.serveFlash()
+	}
 	config := &v.set.config
 	queueCount, queueSize := int(v.spec.QueueCount), getQueueSize(v.spec)
 	logBytes := blk.GetLogBytes(queueCount, queueSize)
@@ -216,6 +220,10 @@ func (v *volume) startHold() {
 }
 
 func (v *volume) suspend() {
+	if v.isFlash() {
+		v.set.flash.Suspend()
+		return
+	}
 	v.device.Suspend()
 	v.set.mutex.Lock()
 	defer v.set.mutex.Unlock()
@@ -228,6 +236,9 @@ func (v *volume) suspend() {
 func (v *volume) importState(state *handoff.DiskState) error {
 	if err := v.attachment.ImportState(state.ClientState); err != nil {
 		return fmt.Errorf("import the store client's state: %w", err)
+	}
+	if v.isFlash() {
+		return v.set.flash.ImportLog(state.InflightLog)
 	}
 	if err := v.device.ImportLog(state.InflightLog); err != nil {
 		return err

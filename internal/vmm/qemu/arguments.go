@@ -74,7 +74,7 @@ func buildArguments(plan launchPlan) []string {
 			"-chardev", "pipe,id=events,path="+escapeOptionValue(filepath.Join(config.Directory, eventsFilePrefix)), "-qmp", "chardev:events")
 	}
 	if spec.HasUEFI() {
-		arguments = append(arguments, buildUEFIArguments()...)
+		arguments = append(arguments, buildUEFIArguments(config.Flash)...)
 	} else if plan.machine.FirmwareBytes != 0 {
 		arguments = append(arguments, "-bios", fmt.Sprint("/proc/self/fd/", firmwareDescriptor))
 	}

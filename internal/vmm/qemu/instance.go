@@ -67,6 +67,8 @@ type instance struct {
 	serial    *serialPort
 	variables *variablesWatcher
 	migration *migrationEvents
+	// variablesPath is the file with the flash memory of the UEFI variables, if the guest has any.
+	variablesPath string
 	// hasResumed is set by the RESUME event, which QEMU writes to the monitor before
 	// it starts any device or vCPU.
 	hasResumed atomic.Bool

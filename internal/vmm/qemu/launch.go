@@ -71,15 +71,16 @@ func (m *monitor) launchMachine(ctx context.Context, config vmm.Config) (guest *
 	if err := errors.Join(guest.Close(), m.Destroy(config.Directory)); err != nil {
 		return nil, err
 	}
-	for _, name := range []string{socketFileName, pidFileName} {
-		if err := os.Remove(filepath.Join(config.Directory, name)); err != nil {
-			return nil, err
-		}
-	}
 	return m.launchAndCheck(ctx, plan)
 }
 
 func (m *monitor) launchAndCheck(ctx context.Context, plan launchPlan) (*instance, error) {
+	// A destroyed QEMU of this instance may have left them.
+	for _, name := range []string{socketFileName, pidFileName} {
+		if err := os.RemoveAll(filepath.Join(plan.Directory, name)); err != nil {
+			return nil, err
+		}
+	}
 	if plan.machine.HasPanicDevice {
 		input, err := createEventFIFOs(plan.Directory)
 		if err != nil {

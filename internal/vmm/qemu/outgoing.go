@@ -112,7 +112,7 @@ func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outg
 		buffer: make([]byte, streamBufferBytes), relayed: make(chan struct{}), downtimeLimit: initialDowntimeLimit,
 	}
 	o.repairer = newStreamRepairer(func(output []byte) error { return o.sendChunk(chunkStream, output) })
-	if err := o.repairer.openBlocks(i.directory, i.spec); err != nil {
+	if err := o.repairer.openBlocks(i.directory, i.spec, i.variablesPath); err != nil {
 		o.repairer.closeBlocks()
 		return nil, errors.Join(err, stream.Close())
 	}

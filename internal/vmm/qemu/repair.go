@@ -41,21 +41,21 @@ func newStreamRepairer(send func([]byte) error) *streamRepairer {
 }
 
 // openBlocks selects the RAM blocks of the QEMU in directory that need a repair.
-func (r *streamRepairer) openBlocks(directory string, spec *apiv1.QemuSpec) error {
+func (r *streamRepairer) openBlocks(directory string, spec *apiv1.QemuSpec, variablesPath string) error {
 	if spec.GetAccelerator() == apiv1.Accelerator_ACCELERATOR_TCG {
 		if err := r.addBlock(memoryID, directory, openGuestMemory, firstRoundTailBytes); err != nil {
 			return err
 		}
 	}
 	if spec.HasUEFI() {
-		return r.addBlock(variablesBlockName, directory, openVariablesFile, math.MaxUint64)
+		return r.addBlock(variablesBlockName, variablesPath, openVariablesFile, math.MaxUint64)
 	}
 	return nil
 }
 
-func (r *streamRepairer) addBlock(name, directory string, open func(directory string) (*os.File, error), tailBytes uint64) error {
+func (r *streamRepairer) addBlock(name, path string, open func(path string) (*os.File, error), tailBytes uint64) error {
 	var block *ramBlock
-	file, err := open(directory)
+	file, err := open(path)
 	if err == nil {
 		block, err = newRAMBlock(name, file, tailBytes)
 	}

@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -20,14 +21,29 @@ const (
 )
 
 const (
-	// variablesFileName backs the flash memory that has the UEFI variables. A destination's
-	// has zeros until the guest resumes, when QEMU writes what the migration has brought.
+	// variablesFileName backs the flash memory of the UEFI variables without a vmm.Flash. A destination's
+	// flash has zeros until the guest resumes, when QEMU writes what the migration has brought.
 	variablesFileName = "qemu.variables"
+	// flashReconnectSeconds is how long a write waits for an agent. QEMU would hide its failure from the guest.
+	flashReconnectSeconds = math.MaxInt32
 )
 
-func buildUEFIArguments() []string {
-	const format = "if=pflash,format=raw,file.locking=off,file.filename=/proc/self/fd/%d,readonly=%s"
-	return []string{"-drive", fmt.Sprintf(format, firmwareDescriptor, "on"), "-drive", fmt.Sprintf(format, variablesDescriptor, "off")}
+func buildUEFIArguments(flash *vmm.Flash) []string {
+	const prefix = "if=pflash,format=raw,"
+	const fileFormat = prefix + "file.locking=off,file.filename=/proc/self/fd/%d,readonly=%s"
+	variablesDrive := fmt.Sprintf(fileFormat, variablesDescriptor, "off")
+	if flash != nil {
+		variablesDrive = fmt.Sprintf(prefix+"file.driver=nbd,file.server.type=unix,file.server.path=%s,file.reconnect-delay=%d",
+			escapeOptionValue(flash.SocketPath), flashReconnectSeconds)
+	}
+	return []string{"-drive", fmt.Sprintf(fileFormat, firmwareDescriptor, "on"), "-drive", variablesDrive}
+}
+
+func getVariablesPath(config vmm.Config) string {
+	if config.Flash != nil {
+		return config.Flash.ImagePath
+	}
+	return filepath.Join(config.Directory, variablesFileName)
 }
 
 // openFirmware returns nil if QEMU is to load its own SeaBIOS.
@@ -42,7 +58,7 @@ func (m *monitor) openFirmware(plan launchPlan) (*os.File, error) {
 	return file, nil
 }
 
-// createVariablesFile returns nil for a VM without UEFI.
+// createVariablesFile gives the flash memory its contents. It returns nil without UEFI, and with a vmm.Flash.
 func (m *monitor) createVariablesFile(plan launchPlan) (file *os.File, err error) {
 	if !plan.Spec.GetQemu().HasUEFI() {
 		return nil, nil
@@ -53,7 +69,10 @@ func (m *monitor) createVariablesFile(plan launchPlan) (file *os.File, err error
 			return nil, err
 		}
 	}
-	path := filepath.Join(plan.Directory, variablesFileName)
+	if plan.Flash != nil {
+		return nil, plan.Flash.Initialize(contents, plan.IsIncoming)
+	}
+	path := getVariablesPath(plan.Config)
 	if err := os.WriteFile(path, contents, 0o600); err != nil {
 		return nil, err
 	}
@@ -83,6 +102,6 @@ func loadVariables(templatePath string, saved []byte) ([]byte, error) {
 	return contents, nil
 }
 
-func openVariablesFile(directory string) (*os.File, error) {
-	return os.OpenFile(filepath.Join(directory, variablesFileName), os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+func openVariablesFile(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 }

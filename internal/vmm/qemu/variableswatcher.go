@@ -30,7 +30,8 @@ const (
 
 var errVariablesChanging = errors.New("the UEFI variables have changed during every read")
 
-// variablesWatcher reports the changes that the guest makes to its UEFI variables.
+// variablesWatcher reports the changes of the UEFI variables of a guest that has no disk for
+// them, because it was booted while the cluster had a node of release e5a5bb6.
 type variablesWatcher struct {
 	file   *os.File
 	report func(compressed []byte)
@@ -41,10 +42,11 @@ type variablesWatcher struct {
 }
 
 func (i *instance) startWatchingVariables(config vmm.Config) error {
-	if !config.Spec.GetQemu().HasUEFI() || config.OnUEFIVariables == nil {
+	i.variablesPath = getVariablesPath(config)
+	if !config.Spec.GetQemu().HasUEFI() || config.Flash != nil || config.OnUEFIVariables == nil {
 		return nil
 	}
-	file, err := openVariablesFile(i.directory)
+	file, err := openVariablesFile(i.variablesPath)
 	if err != nil {
 		return err
 	}
