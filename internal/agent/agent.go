@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	a.endpoint = migration.NewEndpoint(migration.Config{
 		Host: a.machineConfig.Host, AdvertiseAddress: config.AdvertiseAddress, Transport: config.Transport,
 		Pauses: &a.priority, Logger: a.logger, OnPhase: config.OnPhase, GetVM: a.getVM, VerifyAssignment: a.verifyAssignment,
-		OtherProtocols: network.Protocol.ListNames(), ServeOther: a.network.ServeConnection,
+		OtherProtocols: network.ListProtocolNames(), ServeOther: a.network.ServeConnection,
 	})
 	listener, err := a.endpoint.Listen(config.ListenAddress)
 	if err != nil {
@@ -116,6 +116,8 @@ func Run(ctx context.Context, config Config) error {
 	a.logger.Info("host agent started", "boot_id", formatID(runtime.bootID), "address", config.AdvertiseAddress)
 	go a.endpoint.Serve(listener)
 	go a.runCompaction(ctx)
+	go a.network.Run(ctx)
+	config.Telemetry.Register(telemetry.CollectorFunc(a.writeNetworkMetrics))
 	config.Telemetry.Register(telemetry.CollectorFunc(a.writeMetrics))
 	config.Telemetry.Register(telemetry.NewCounter("host_forwarded_completions_total",
 		"Carried requests that a forwarded outcome has completed on this host, after a handoff or a rollback.", a.storePool.GetForwardedCount))
@@ -169,6 +171,8 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 		Labels:         a.config.Labels,
 		ReleaseMark:    releaseMark,
 		Networks:       slices.Sorted(maps.Keys(a.config.Networks)),
+
+		NetworkStatuses: a.listBriefNetworkStatuses(),
 	}
 	for _, v := range a.listVMs() {
 		v.update(func(machine *handoff.Machine) {

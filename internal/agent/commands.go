@@ -11,7 +11,9 @@ import (
 
 func (a *agent) handleCommand(session *controlSession, command *nodepb.HostCommand) {
 	reply := handoff.NewReplySender(command, session.enqueue)
-	if err := a.executeCommand(command, reply); err != nil {
+	if peers := command.GetSetNetworkPeers(); peers != nil {
+		a.setNetworkPeers(session, peers)
+	} else if err := a.executeCommand(command, reply); err != nil {
 		reply(handoff.NewReply(err))
 	}
 }

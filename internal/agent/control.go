@@ -17,6 +17,8 @@ const maxQueuedMessages = 4096
 type controlSession struct {
 	queue  chan *nodepb.HostMessage
 	cancel context.CancelCauseFunc
+	// acceptsNetworkReports is false for a controller of the previous release.
+	acceptsNetworkReports atomic.Bool
 }
 
 // enqueue never blocks. A full queue ends the session, which loses nothing: the

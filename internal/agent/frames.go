@@ -21,6 +21,7 @@ func (a *agent) newNetworkDriver(driver vmm.Driver) *network.Driver {
 	a.config.Telemetry.Register(telemetry.NewCounter("host_dropped_frames_total",
 		"Network frames that migrations from this host have lost, or could not confirm.", a.frames.droppedCount.Load))
 	return network.NewDriver(driver, network.Config{
+		Host: a.machineConfig.Host, ReportNetworks: a.reportNetworks, ReportFault: a.recordNetworkFault,
 		Networks: networks, Transport: a.config.Transport, Logger: a.logger, FindIncoming: a.findIncoming,
 		LoadSpec: func(directory string) *apiv1.VmSpec {
 			assignment, _ := (&instanceDirectory{path: directory}).LoadAssignment() // Without one, no tap was created.
@@ -29,10 +30,15 @@ func (a *agent) newNetworkDriver(driver vmm.Driver) *network.Driver {
 	})
 }
 
-func (a *agent) findIncoming(vmID, attemptID uint64, source string) (directory string) {
+// findVM returns nil if the VM has no record.
+func (a *agent) findVM(vmID uint64) *vm {
 	a.mutex.Lock()
-	v := a.vms[vmID]
-	a.mutex.Unlock()
+	defer a.mutex.Unlock()
+	return a.vms[vmID]
+}
+
+func (a *agent) findIncoming(vmID, attemptID uint64, source string) (directory string) {
+	v := a.findVM(vmID)
 	if v == nil {
 		return ""
 	}
@@ -87,6 +93,7 @@ func (v *vm) withholdResult(result *apiv1.AttemptResult) bool {
 	}, func(error) {
 		v.withheldResult = nil
 		v.countFrames(result, counts)
+		result.Metrics.NetworkState = forwarder.GetNetworkState()
 		v.ReportCopy(v.host.Machine.GetReport())
 		v.ReportResult(result)
 	})

@@ -21,7 +21,7 @@ import (
 const healthTimeout = 25 * time.Second
 
 // checkHealth proves that the host can start each kind of VMM, and exchange
-// full-size messages with a quorum of each segment.
+// full-size messages with a quorum of each segment, and that its networks work as before.
 func (a *agent) checkHealth(command *nodepb.CheckHealth) error {
 	tokensByDisk := map[vdisk.ID][][]byte{}
 	for _, token := range command.Segments {
@@ -34,6 +34,7 @@ func (a *agent) checkHealth(command *nodepb.CheckHealth) error {
 	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
 	defer cancel()
 	var group errgroup.Group
+	group.Go(func() error { return a.network.CheckNetworks(ctx, command.PreviousNetworks) })
 	for _, tokens := range tokensByDisk {
 		group.Go(func() error { return volume.ProbeSegments(ctx, a.storePool, tokens) })
 	}

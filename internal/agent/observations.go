@@ -13,10 +13,16 @@ type observations struct {
 	uefiGrantNumber uint32
 	diskImpact      *apiv1.DiskImpact
 	exitingVMMCount int
+	// networkFault is that of the instance with networkGrantNumber.
+	networkFault       string
+	networkGrantNumber uint32
 }
 
 func (o *observations) addToReport(report *nodepb.CopyReport) {
 	report.DiskImpact, report.HasExitingVmm = o.diskImpact, o.exitingVMMCount > 0
+	if report.GrantNumber == o.networkGrantNumber && report.State == nodepb.CopyState_COPY_STATE_RUNNING {
+		report.NetworkFault = o.networkFault
+	}
 	if report.GrantNumber == o.uefiGrantNumber && (report.State == nodepb.CopyState_COPY_STATE_RUNNING || report.HasEndedHere) {
 		report.UefiVariables = o.uefiVariables
 	}

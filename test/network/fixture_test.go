@@ -1,8 +1,9 @@
-// Package network tests frame forwarding on real taps and bridges, with the test in
-// the place of the VMM and of the outside network.
+// Package network tests frame forwarding and the checks of networks on real taps and
+// bridges. The test acts as the VMM and as the outside network.
 package network
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,8 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,33 +96,57 @@ type fakeVMM struct {
 	vmm.Driver
 	vmm.Instance
 	guest     port
-	onMigrate func()
+	onMigrate func(context.Context)
+	// pauseCount counts the pauses that have begun.
+	pauseCount        atomic.Int32
+	announcementCount atomic.Int32
 }
 
 func (f *fakeVMM) Launch(_ context.Context, config vmm.Config) (vmm.Instance, error) {
 	descriptor, err := unix.FcntlInt(config.Taps[0].Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	f.guest.file = os.NewFile(uintptr(descriptor), config.Taps[0].Name())
+	file := f.guest.file
+	f.guest.t.Cleanup(func() { file.Close() })
 	return f, err
 }
 
-func (f *fakeVMM) Migrate(context.Context, vmm.Stream, vmm.MigrationOptions) error {
-	f.onMigrate()
-	return nil
+func (f *fakeVMM) Adopt(context.Context, vmm.Config) (vmm.Instance, error) { return f, nil }
+
+func (f *fakeVMM) Migrate(ctx context.Context, stream vmm.Stream, _ vmm.MigrationOptions) error {
+	if f.onMigrate(ctx); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	f.pauseCount.Add(1)
+	return stream.BeginPause()
 }
+
+type fakeStream struct{ vmm.Stream }
+
+func (fakeStream) BeginPause() error { return nil }
+
+func (fakeStream) WaitForChunkAck() ([]byte, error) { return nil, nil }
 
 func (f *fakeVMM) Resume(context.Context) error { return nil }
 
-func (f *fakeVMM) AnnounceAddresses(context.Context) error { return nil }
+func (f *fakeVMM) AnnounceAddresses(context.Context) error {
+	f.announcementCount.Add(1)
+	return nil
+}
 
-func (f *fakeVMM) Close() error { return f.guest.file.Close() }
+// Close leaves the tap open, as a VMM outlives its agent.
+func (f *fakeVMM) Close() error { return nil }
 
 // host has a bridge with one guest and an uplink. The test is the network between the uplinks.
 type host struct {
 	*fakeVMM
-	driver   *network.Driver
-	instance vmm.Instance
-	uplink   port
-	address  string
+	driver        *network.Driver
+	instance      vmm.Instance
+	uplink        port
+	name, address string
+	config        network.Config
+	stopAgent     func()
+	// fault is the last that was reported for the guest, or nil.
+	fault atomic.Pointer[string]
 }
 
 func createUplink(t *testing.T, bridgeName string) port {
@@ -136,51 +163,92 @@ func createUplink(t *testing.T, bridgeName string) port {
 	return port{t: t, file: tap.Fds[0]}
 }
 
-// startHosts returns a source with the name sourceName. The destination expects "source".
-func startHosts(t *testing.T, sourceName string) (source, destination *host) {
+func requireIsolation(t *testing.T) {
 	if !testnetwork.IsIsolated() {
 		t.Skip("the test needs root")
 	}
 	require.NoError(t, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))
 	// The bridges would send frames of their own.
 	require.NoError(t, os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0))
+}
+
+// newHost returns a host that expects guests from "source".
+func newHost(t *testing.T, authority *pkitest.Authority, name string, connection network.Network) *host {
+	h := &host{fakeVMM: &fakeVMM{guest: port{t: t}}, name: name}
+	h.config = network.Config{
+		Host: name, Networks: map[string]network.Network{testnetwork.Name: connection},
+		Transport: transport.New(authority.Issue(pki.RoleHost, name), nil), Logger: slog.Default(),
+		FindIncoming: func(_, requestedID uint64, peerName string) string {
+			if requestedID != attemptID || peerName != "source" {
+				return ""
+			}
+			return t.Name() + name
+		},
+		ReportNetworks: func() {},
+		ReportFault:    func(_ uint64, _ uint32, fault string) { h.fault.Store(&fault) },
+	}
+	return h
+}
+
+// startAgent accepts the connections of protocolNames.
+func (h *host) startAgent(t *testing.T, protocolNames []string) {
+	driver := network.NewDriver(h.fakeVMM, h.config)
+	listener, err := h.config.Transport.WithProtocols(protocolNames).Listen(cmp.Or(h.address, "127.0.0.1:0"), pki.RoleHost)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { driver.Run(ctx) })
+	group.Go(func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go driver.ServeConnection(conn)
+		}
+	})
+	h.driver, h.address = driver, listener.Addr().String()
+	h.stopAgent = sync.OnceFunc(func() {
+		if h.instance != nil {
+			h.instance.Close()
+		}
+		cancel()
+		listener.Close()
+		group.Wait()
+	})
+	t.Cleanup(h.stopAgent)
+}
+
+func (h *host) getVMMConfig(t *testing.T, isIncoming bool) vmm.Config {
+	spec := &apiv1.VmSpec{Nics: []*apiv1.NicSpec{{Network: testnetwork.Name, MacAddress: guestAddress.String()}}}
+	return vmm.Config{Spec: spec, Directory: t.Name() + h.name, IsIncoming: isIncoming}
+}
+
+func (h *host) launchGuest(t *testing.T, isIncoming bool) (err error) {
+	h.instance, err = h.driver.Launch(t.Context(), h.getVMMConfig(t, isIncoming))
+	return err
+}
+
+// startHosts returns a source with the name sourceName. The hosts exchange no probes, so the test controls every frame.
+func startHosts(t *testing.T, sourceName string) (source, destination *host) {
+	requireIsolation(t)
 	authority := pkitest.NewAuthority(t)
 	startHost := func(name string, isIncoming bool) *host {
-		h := &host{fakeVMM: &fakeVMM{guest: port{t: t}}, uplink: createUplink(t, name)}
-		hostTransport := transport.New(authority.Issue(pki.RoleHost, name), nil)
-		h.driver = network.NewDriver(h.fakeVMM, network.Config{
-			Networks: map[string]network.Network{"test": {Bridge: name}}, Transport: hostTransport, Logger: slog.Default(),
-			FindIncoming: func(_, requestedID uint64, peerName string) string {
-				if requestedID != attemptID || peerName != "source" {
-					return ""
-				}
-				return t.Name() + name
-			},
-		})
-		listener, err := hostTransport.WithProtocols(network.Protocol.ListNames()).Listen("127.0.0.1:0", pki.RoleHost)
-		require.NoError(t, err)
-		t.Cleanup(func() { listener.Close() })
-		go func() {
-			if conn, err := listener.Accept(); err == nil {
-				h.driver.ServeConnection(conn)
-			}
-		}()
-		spec := &apiv1.VmSpec{Nics: []*apiv1.NicSpec{{Network: "test", MacAddress: guestAddress.String()}}}
-		h.address = listener.Addr().String()
-		h.instance, err = h.driver.Launch(t.Context(), vmm.Config{Spec: spec, Directory: t.Name() + name, IsIncoming: isIncoming})
-		require.NoError(t, err)
-		t.Cleanup(func() { h.instance.Close() })
+		h := newHost(t, authority, name, network.Network{Bridge: name})
+		h.uplink = createUplink(t, name)
+		h.startAgent(t, network.Protocol.ListNames())
+		require.NoError(t, h.launchGuest(t, isIncoming))
 		return h
 	}
 	return startHost(sourceName, false), startHost("destination", true)
 }
 
-// migrate returns with the guest stopped, after precopy has run.
-func (h *host) migrate(t *testing.T, destination *host, precopy func()) {
+// tryMigration returns with the guest stopped, after precopy has run, unless it fails.
+func (h *host) tryMigration(t *testing.T, destination *host, precopy func(context.Context)) error {
 	h.onMigrate = precopy
-	require.NoError(t, h.instance.Migrate(t.Context(), nil, vmm.MigrationOptions{Command: &nodepb.StartAttempt{
-		Assignment: &nodepb.Assignment{Spec: &apiv1.VmSpec{}, AttemptId: attemptID}, Destination: "destination", DestinationAddress: destination.address,
-	}}))
+	return h.instance.Migrate(t.Context(), fakeStream{}, vmm.MigrationOptions{Command: &nodepb.StartAttempt{
+		Assignment: &nodepb.Assignment{Spec: &apiv1.VmSpec{}, AttemptId: attemptID}, Destination: destination.name, DestinationAddress: destination.address,
+	}})
+}
+
+func (h *host) migrate(t *testing.T, destination *host, precopy func()) {
+	require.NoError(t, h.tryMigration(t, destination, func(context.Context) { precopy() }))
 }
 
 func (h *host) getForwarder(t *testing.T) *network.Forwarder {

@@ -90,6 +90,13 @@ func TestFramesBeyondTheQueueAreCountedAsDropped(t *testing.T) {
 	source.guest.requireReceived(flood[:queueLength]...)
 }
 
+func TestGuestThatReadsNoFramesLosesNoneToAnAttempt(t *testing.T) {
+	source, destination := startHosts(t, "source")
+	source.uplink.send(clientAddress, broadcastAddress, slices.Repeat([]string{"flood"}, 5000)...)
+	source.migrate(t, destination, func() { source.uplink.send(clientAddress, broadcastAddress, "refused") })
+	require.Zero(t, source.getForwarder(t).Finish().DroppedCount)
+}
+
 func TestForwardingEndsWithoutAnAnnouncement(t *testing.T) {
 	source, destination := startHosts(t, "source")
 	stopWithQueuedFrames(t, source, destination)

@@ -20,7 +20,8 @@ import (
 type capture struct {
 	nics []*capturedNIC
 	// hasFrames is signalled for each frame after the freeze.
-	hasFrames chan struct{}
+	hasFrames       chan struct{}
+	earlierCounters procfs.NetDev
 
 	// mutex orders the samples.
 	mutex    sync.Mutex
@@ -45,7 +46,7 @@ type capturedNIC struct {
 }
 
 func startCapture(nics []nic, logger *slog.Logger) (*capture, error) {
-	c := &capture{hasFrames: make(chan struct{}, 1)}
+	c := &capture{hasFrames: make(chan struct{}, 1), earlierCounters: readInterfaceCounters()}
 	for _, device := range nics {
 		captured := &capturedNIC{nic: device}
 		// With other offloads, the two taps would split a packet into different numbers of frames.
@@ -205,9 +206,18 @@ func (c *capture) hasNetworkFollowed(quietTime time.Duration) bool {
 func (c *capture) countDroppedFrames() (droppedCount uint64) {
 	counters := readInterfaceCounters()
 	for _, n := range c.nics {
+		if isIgnoringFrames(c.earlierCounters[n.tapName], counters[n.tapName]) {
+			continue
+		}
 		n.mirror.runAfterReading(func() { droppedCount += n.backlog.droppedCount + counters[n.mirror.file.Name()].TxDropped })
 	}
 	return droppedCount
+}
+
+// isIgnoringFrames reports whether a tap had overflowed before an attempt and was not read in it, as with
+// a guest that has not enabled its NIC. The attempt is not the cause of its losses.
+func isIgnoringFrames(earlier, later procfs.NetDevLine) bool {
+	return earlier.TxDropped > 0 && later.TxPackets-earlier.TxPackets <= uncertainFrameCount
 }
 
 // newRefusedFrameCounter counts the frames that the guest's taps have no room for from now on.
@@ -216,7 +226,7 @@ func newRefusedFrameCounter(nics []nic) (countRefusedFrames func() uint64) {
 	return func() (refusedCount uint64) {
 		counters := readInterfaceCounters()
 		for _, device := range nics {
-			if line, exists := counters[device.tapName]; exists {
+			if line, exists := counters[device.tapName]; exists && !isIgnoringFrames(earlierCounters[device.tapName], line) {
 				refusedCount += line.TxDropped - earlierCounters[device.tapName].TxDropped
 			}
 		}

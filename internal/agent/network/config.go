@@ -1,6 +1,6 @@
-// Package network gives a VM's NICs their tap devices, and carries the frames that
-// reach a stopped guest to the instance that runs next. Outside a migration the
-// agent has no descriptor of a tap, which therefore ends with its VMM.
+// Package network gives a VM's NICs their tap devices, checks that their networks work, and
+// carries the frames that reach a stopped guest to the instance that runs next. Outside a
+// migration the agent has no descriptor of a guest's tap, which therefore ends with its VMM.
 package network
 
 import (

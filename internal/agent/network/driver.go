@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/transport"
@@ -15,6 +16,8 @@ import (
 
 // Config has the dependencies of a Driver.
 type Config struct {
+	// Host is the name of this host.
+	Host      string
 	Networks  map[string]Network
 	Transport *transport.Transport
 	Logger    *slog.Logger
@@ -22,6 +25,10 @@ type Config struct {
 	LoadSpec func(directory string) *apiv1.VmSpec
 	// FindIncoming returns the directory of the instance that an attempt from source has created, or "".
 	FindIncoming func(vmID, attemptID uint64, source string) (directory string)
+	// ReportNetworks is called when Driver.ListStatuses has changed, or the host lacks peers.
+	ReportNetworks func()
+	// ReportFault gets each change of why a guest does not reach its network. An empty fault ends the last.
+	ReportFault func(vmID uint64, grantNumber uint32, fault string)
 }
 
 // Driver is a vmm.Driver that adds NICs to the instances of another.
@@ -30,11 +37,23 @@ type Driver struct {
 	config Config
 	// instances maps a directory to its *instance, if the VM has NICs.
 	instances sync.Map
+	// segments has the networks that name a bridge, and never changes.
+	segments map[string]*segment
+	// programSegments maps the name of a bridge that an operator's program has chosen to its *segment.
+	programSegments sync.Map
+	needsPeers      atomic.Bool
 }
 
 // NewDriver wraps driver, whose instances with NICs must implement vmm.Announcer.
 func NewDriver(driver vmm.Driver, config Config) *Driver {
-	return &Driver{Driver: driver, config: config}
+	d := &Driver{Driver: driver, config: config, segments: map[string]*segment{}}
+	for name, network := range config.Networks {
+		if network.Bridge != "" {
+			d.segments[name] = &segment{driver: d, networkName: name, bridgeName: network.Bridge}
+			d.segments[name].inspectBridge()
+		}
+	}
+	return d
 }
 
 // nic is one NIC of one instance.
@@ -55,12 +74,20 @@ func (d *Driver) listNICs(directory string, spec *apiv1.VmSpec) (nics []nic) {
 	return nics
 }
 
-func (n *nic) attachTap(ctx context.Context, device *tap) error {
+func (d *Driver) newGuestPorts(nics []nic) (ports []*guestPort) {
+	for _, device := range nics {
+		ports = append(ports, &guestPort{nic: device, driver: d})
+	}
+	return ports
+}
+
+func (p *guestPort) attachTap(ctx context.Context, device *tap) error {
 	switch {
-	case n.network.Bridge != "":
-		return device.joinBridge(n.network.Bridge)
-	case n.network.Program != "":
-		return n.runProgram(ctx, actionAttach)
+	case p.network.Bridge != "":
+		p.driver.segments[p.getNetworkName()].inspectBridge() // The tap must not inherit an outdated MTU of the probe port.
+		return device.joinBridge(p.network.Bridge)
+	case p.network.Program != "":
+		return p.attachWithProgram(ctx)
 	}
 	return fmt.Errorf("%w: it has no such --network", vmm.ErrIncompatible)
 }
@@ -68,6 +95,7 @@ func (n *nic) attachTap(ctx context.Context, device *tap) error {
 // Launch implements vmm.Driver.
 func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	nics := d.listNICs(config.Directory, config.Spec)
+	ports := d.newGuestPorts(nics)
 	var taps []*tap
 	defer func() {
 		for _, device := range taps {
@@ -80,7 +108,7 @@ func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 			return nil, err
 		}
 		taps, config.Taps = append(taps, device), append(config.Taps, device.file)
-		if err := nics[index].attachTap(ctx, device); err != nil {
+		if err := ports[index].attachTap(ctx, device); err != nil {
 			return nil, fmt.Errorf("connect NIC %d to network %s: %w", index, config.Spec.Nics[index].Network, err)
 		}
 		// A tap drops its frames while it gets these hooks, so a migration would be too late.
@@ -88,18 +116,26 @@ func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 			return nil, fmt.Errorf("add the htb and clsact qdiscs to tap %s: %w", device.file.Name(), err)
 		}
 	}
+	// The source of an incoming guest verifies its ports.
+	if !config.IsIncoming {
+		for _, port := range ports {
+			if err := port.verifyForBoot(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
 	guest, err := d.Driver.Launch(ctx, config)
 	if err != nil || len(nics) == 0 {
 		return guest, err
 	}
-	launched := d.newInstance(guest, config)
+	launched := d.newInstance(guest, config, ports)
 	if config.IsIncoming {
 		if launched.receiver, err = startReceiver(launched.ctx, nics, taps); err != nil {
 			return nil, errors.Join(err, launched.Close())
 		}
 		taps = nil
 	}
-	d.instances.Store(config.Directory, launched)
+	d.addInstance(launched)
 	return launched, nil
 }
 
@@ -109,8 +145,12 @@ func (d *Driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, er
 	if err != nil || len(config.Spec.Nics) == 0 {
 		return guest, err
 	}
-	adopted := d.newInstance(guest, config)
-	d.instances.Store(config.Directory, adopted)
+	ports := d.newGuestPorts(d.listNICs(config.Directory, config.Spec))
+	for _, port := range ports {
+		port.expectsMaster = true // It may have lost one while no agent was running.
+	}
+	adopted := d.newInstance(guest, config, ports)
+	d.addInstance(adopted)
 	return adopted, nil
 }
 
@@ -120,12 +160,13 @@ func (d *Driver) Destroy(directory string) error {
 		return err
 	}
 	if destroyed := d.findInstance(directory); destroyed != nil {
+		destroyed.watcher.end(context.Background())
 		destroyed.endAnnouncement(context.Background())
 	}
 	var group sync.WaitGroup
-	for _, device := range d.listNICs(directory, d.config.LoadSpec(directory)) {
+	for _, device := range d.newGuestPorts(d.listNICs(directory, d.config.LoadSpec(directory))) {
 		group.Go(func() {
-			if err := device.runProgram(context.Background(), actionDetach); err != nil {
+			if err := device.runAction(context.Background(), actionDetach); err != nil {
 				d.config.Logger.Warn("could not detach a NIC", "vm", device.vm.Name, "error", err)
 			}
 		})
@@ -148,14 +189,18 @@ func (d *Driver) FindForwarder(directory string) *Forwarder {
 	return nil
 }
 
-// ServeConnection receives one attempt's frames on a connection of Protocol, and closes it.
+// ServeConnection answers one exchange of probes or receives one attempt's frames, and closes conn.
 func (d *Driver) ServeConnection(conn transport.Conn) {
 	defer conn.Close()
+	if isProbeConnection(conn) {
+		d.config.Logger.Debug("an exchange of probes has ended", "peer", conn.Peer().Name, "end", d.answerProbes(conn))
+		return
+	}
 	d.config.Logger.Debug("frame forwarding has ended", "source", conn.Peer().Name, "end", d.receiveFrames(conn))
 }
 
 func (d *Driver) receiveFrames(conn transport.Conn) error {
-	peer, err := exchangePreambles(conn)
+	peer, err := exchangePreambles(conn, Protocol)
 	if err != nil {
 		return err
 	}
@@ -163,9 +208,17 @@ func (d *Driver) receiveFrames(conn transport.Conn) error {
 	if err := peer.receiveMessage(messageOpen, &request); err != nil {
 		return err
 	}
-	destination := d.findInstance(d.config.FindIncoming(request.VMID, request.AttemptID, conn.Peer().Name))
-	if destination == nil || destination.receiver == nil {
-		return fmt.Errorf("attempt %016x is not one from this peer", request.AttemptID)
+	destination, err := d.findDestination(request.VMID, request.AttemptID, conn.Peer().Name)
+	if err != nil {
+		return err
 	}
 	return destination.receiver.receiveFrames(peer)
+}
+
+func (d *Driver) findDestination(vmID, attemptID uint64, source string) (*instance, error) {
+	destination := d.findInstance(d.config.FindIncoming(vmID, attemptID, source))
+	if destination == nil || destination.receiver == nil {
+		return nil, fmt.Errorf("attempt %016x is not one from this peer", attemptID)
+	}
+	return destination, nil
 }

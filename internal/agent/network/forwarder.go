@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
@@ -37,6 +38,8 @@ type Forwarder struct {
 	// ended is closed once counts is set and the mirrors are gone.
 	ended  chan struct{}
 	counts Counts
+	// isVerified is true if every NIC's network was proven to work on the destination. isMisrouted is set with counts.
+	isVerified, isMisrouted bool
 }
 
 func (i *instance) startForwarder(ctx context.Context, command *nodepb.StartAttempt) (f *Forwarder, err error) {
@@ -63,7 +66,7 @@ func dialReceiver(ctx context.Context, dialer *transport.Transport, command *nod
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	peer, err := exchangePreambles(conn)
+	peer, err := exchangePreambles(conn, Protocol)
 	if err == nil {
 		err = peer.sendMessage(messageOpen, openRequest{VMID: command.Assignment.Spec.Id, AttemptID: command.Assignment.AttemptId})
 	}
@@ -96,6 +99,9 @@ func (f *Forwarder) run() {
 	sentCount, err := f.sendUntilFollowed(ticker.C)
 	if err == nil {
 		err = errors.Join(f.peer.sendMessage(messageEnd, struct{}{}), f.peer.receiveMessage(messageEnd, &f.counts))
+	}
+	if err == nil && f.peer.version >= misroutingVersion {
+		err = f.peer.receiveMessage(messageMisrouting, &f.isMisrouted)
 	}
 	if err != nil {
 		// A rollback still needs the mirrors.
@@ -140,6 +146,17 @@ func (f *Forwarder) Finish() Counts {
 	defer time.AfterFunc(maxForwardingTime+peerTimeout, f.cancel).Stop()
 	f.Wait()
 	return f.counts
+}
+
+// GetNetworkState follows Finish, and returns what is known about the guest's networks on the destination.
+func (f *Forwarder) GetNetworkState() apiv1.NetworkState {
+	switch {
+	case f.isMisrouted:
+		return stateBroken
+	case f.isVerified:
+		return stateVerified
+	}
+	return stateUnverified
 }
 
 // Cancel follows any other attempt, and does not wait.

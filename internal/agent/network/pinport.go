@@ -41,21 +41,11 @@ func createPinPort(bridgeName string, guestLink netlink.Link, address net.Hardwa
 
 // checkNoSpanningTree returns an error if the bridge would block a new port at first.
 func checkNoSpanningTree(bridgeIndex int) error {
-	request, header := nl.NewNetlinkRequest(unix.RTM_GETLINK, unix.NLM_F_ACK), nl.NewIfInfomsg(unix.AF_UNSPEC)
-	header.Index = int32(bridgeIndex)
-	request.AddData(header)
-	replies, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
-	if err != nil || len(replies) != 1 {
-		return errors.Join(fmt.Errorf("bridge %d has %d descriptions, expected 1", bridgeIndex, len(replies)), err)
+	bridge, err := getLink(bridgeIndex)
+	if err != nil {
+		return err
 	}
-	value := replies[0][header.Len():]
-	for _, attributeType := range []uint16{unix.IFLA_LINKINFO, nl.IFLA_INFO_DATA, nl.IFLA_BR_STP_STATE} {
-		attributes, err := nl.ParseRouteAttrAsMap(value)
-		if err != nil {
-			return err
-		}
-		value = attributes[attributeType].Value
-	}
+	value := bridge.findAttribute(unix.IFLA_LINKINFO, nl.IFLA_INFO_DATA, nl.IFLA_BR_STP_STATE)
 	if len(value) != 4 || binary.NativeEndian.Uint32(value) != 0 {
 		return errors.New("the bridge runs the spanning tree protocol")
 	}
@@ -64,15 +54,24 @@ func checkNoSpanningTree(bridgeIndex int) error {
 
 // copyPortSettings lets the same senders reach port as guestLink, or returns an error.
 func copyPortSettings(port, guestLink netlink.Link) error {
-	settings, settingsErr := netlink.LinkGetProtinfo(guestLink)
-	vlans, vlansErr := netlink.BridgeVlanList()
-	err := errors.Join(settingsErr, vlansErr)
+	settings, err := netlink.LinkGetProtinfo(guestLink)
 	// Any concurrent change of a link marks a dump as interrupted.
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return err
+	}
+	if err := checkSameVLANs(port, guestLink); err != nil {
+		return err
+	}
+	return netlink.LinkSetIsolated(port, settings.Isolated)
+}
+
+func checkSameVLANs(port, guestLink netlink.Link) error {
+	vlans, err := netlink.BridgeVlanList()
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return err
 	}
 	if !reflect.DeepEqual(vlans[int32(port.Attrs().Index)], vlans[int32(guestLink.Attrs().Index)]) {
 		return fmt.Errorf("port %s has other VLANs than a new port", guestLink.Attrs().Name)
 	}
-	return netlink.LinkSetIsolated(port, settings.Isolated)
+	return nil
 }

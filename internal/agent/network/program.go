@@ -2,15 +2,18 @@ package network
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/process/launcher"
 )
@@ -20,7 +23,13 @@ const (
 	actionAttach   = "attach"
 	actionActivate = "activate"
 	actionDetach   = "detach"
+	// actionCheck is run only for a program that has printed checkOffer, since another may mistake it.
+	actionCheck = "check"
+	checkOffer  = "drainless-actions: check"
 )
+
+// statesByCheckStatus has the meaning of each exit status of actionCheck. Any other is no evidence.
+var statesByCheckStatus = map[string]apiv1.NetworkState{"0": stateVerified, "1": stateBroken, "75": stateConverging}
 
 const programTimeout = 10 * time.Second
 
@@ -30,13 +39,31 @@ const programScript = `marker=$1; shift; timeout -s KILL "$@" 2>&1; printf '\n%s
 
 const maxOutputBytes = 1000
 
-// runProgram runs the program of the NIC's network, if it has one.
-func (n *nic) runProgram(ctx context.Context, action string) error {
-	if n.network.Program == "" {
+// runAction runs the program of the NIC's network, if it has one, and returns an error unless that succeeds.
+func (p *guestPort) runAction(ctx context.Context, action string) error {
+	if p.network.Program == "" {
 		return nil
 	}
+	output, _, err := p.runProgram(ctx, action)
+	if slices.Contains(strings.Split(output, "\n"), checkOffer) {
+		p.hasProgramCheck.Store(true)
+	}
+	return err
+}
+
+func (n *nic) runProgramCheck(ctx context.Context) verdict {
+	_, status, err := n.runProgram(ctx, actionCheck)
+	result := verdict{State: cmp.Or(statesByCheckStatus[status], stateUnverified)}
+	if err != nil {
+		result.Reason = err.Error()
+	}
+	return result
+}
+
+// runProgram returns an error unless status is "0".
+func (n *nic) runProgram(ctx context.Context, action string) (output, status string, err error) {
 	marker := rand.Text()
-	output, status, err := runScript(ctx, marker, launcher.Command{
+	output, status, err = runScript(ctx, marker, launcher.Command{
 		Arguments: []string{"/bin/sh", "-c", programScript, "sh", marker, fmt.Sprint(programTimeout.Seconds()), n.network.Program, action},
 		Environment: []string{
 			"PATH=" + os.Getenv("PATH"), "TAP=" + n.tapName, "MAC=" + n.address.String(), "NETWORK=" + n.vm.Nics[n.index].Network,
@@ -45,12 +72,11 @@ func (n *nic) runProgram(ctx context.Context, action string) error {
 		Directory: "/",
 	})
 	if err != nil {
-		return fmt.Errorf("%s %s: %w", n.network.Program, action, err)
+		err = fmt.Errorf("%s %s: %w", n.network.Program, action, err)
+	} else if status != "0" {
+		err = fmt.Errorf("%s %s has exited with status %s and the output %q", n.network.Program, action, status, strings.TrimSpace(output))
 	}
-	if status != "0" {
-		return fmt.Errorf("%s %s has exited with status %s and the output %q", n.network.Program, action, status, strings.TrimSpace(output))
-	}
-	return nil
+	return output, status, err
 }
 
 // runScript returns the end of the output at the line with marker. A process that the program

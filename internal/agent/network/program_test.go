@@ -19,7 +19,8 @@ func TestProgramEndsWithItsOwnExitStatus(t *testing.T) {
 		require.NoError(t, install.Run())
 		n := &nic{vm: &apiv1.VmSpec{Nics: []*apiv1.NicSpec{{}}}}
 		n.network.Program = path
-		return n.runProgram(t.Context(), actionAttach)
+		_, _, err := n.runProgram(t.Context(), actionAttach)
+		return err
 	}
 	// The child ends when the test removes the program.
 	require.NoError(t, runProgram(`(while test -e "$0"; do sleep 0.1; done) &`))

@@ -11,7 +11,10 @@ import (
 
 // Protocol is that of the connection on which one attempt's frames travel. It shares
 // the hosts' listener, but no queue with the memory or the messages of the pause.
-var Protocol = frame.Protocol{Name: "drainless-frames", MinVersion: 1, MaxVersion: 1}
+var Protocol = frame.Protocol{Name: "drainless-frames", MinVersion: 1, MaxVersion: misroutingVersion}
+
+// misroutingVersion is the first version of Protocol with messageMisrouting.
+const misroutingVersion = 2
 
 // peerTimeout bounds the opening exchange and the closing one.
 const peerTimeout = 5 * time.Second
@@ -23,6 +26,8 @@ const (
 	messageFrame
 	// messageEnd is empty, and is answered by a messageEnd that holds Counts.
 	messageEnd
+	// messageMisrouting follows that answer, and holds whether a NIC's unicast frames have reached only the source.
+	messageMisrouting
 )
 
 type openRequest struct{ VMID, AttemptID uint64 }
@@ -32,22 +37,23 @@ type Counts struct{ ForwardedCount, DroppedCount uint64 }
 
 type connection struct {
 	transport.Conn
-	reader *frame.Reader
-	writer *frame.Writer
+	reader  *frame.Reader
+	writer  *frame.Writer
+	version uint32
 }
 
 // exchangePreambles leaves conn with a deadline of peerTimeout.
-func exchangePreambles(conn transport.Conn) (*connection, error) {
+func exchangePreambles(conn transport.Conn, protocol frame.Protocol) (*connection, error) {
 	c := &connection{Conn: conn, reader: frame.NewReader(conn, 2*maxFrameBytes), writer: frame.NewWriter(conn)}
-	version := Protocol.SelectVersion(conn.NegotiatedProtocol())
+	c.version = protocol.SelectVersion(conn.NegotiatedProtocol())
 	if err := conn.SetDeadline(time.Now().Add(peerTimeout)); err != nil {
 		return nil, err
 	}
-	_ = c.writer.WritePreamble(Protocol.Name, version) // Flush returns any error.
+	_ = c.writer.WritePreamble(protocol.Name, c.version) // Flush returns any error.
 	if err := c.writer.Flush(); err != nil {
 		return nil, err
 	}
-	return c, c.reader.ReadPreamble(Protocol.Name, version)
+	return c, c.reader.ReadPreamble(protocol.Name, c.version)
 }
 
 func (c *connection) sendMessage(kind byte, body any) error {
@@ -59,13 +65,22 @@ func (c *connection) sendMessage(kind byte, body any) error {
 	return c.writer.Flush()
 }
 
-func (c *connection) receiveMessage(expectedKind byte, body any) error {
+func newInvalidMessageError(kind byte, payload []byte) error {
+	return fmt.Errorf("the message of kind %d with %d bytes is invalid", kind, len(payload))
+}
+
+func (c *connection) receivePayload(expectedKind byte) ([]byte, error) {
 	kind, payload, err := c.reader.Next()
+	if err == nil && kind != expectedKind {
+		err = fmt.Errorf("the message has kind %d, expected %d", kind, expectedKind)
+	}
+	return payload, err
+}
+
+func (c *connection) receiveMessage(expectedKind byte, body any) error {
+	payload, err := c.receivePayload(expectedKind)
 	if err != nil {
 		return err
-	}
-	if kind != expectedKind {
-		return fmt.Errorf("the message has kind %d, expected %d", kind, expectedKind)
 	}
 	_, err = binary.Decode(payload, binary.LittleEndian, body)
 	return err

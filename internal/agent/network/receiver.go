@@ -1,19 +1,29 @@
 package network
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"hash/maphash"
+	"net"
+	"slices"
 	"time"
 
 	"github.com/vishvananda/netlink"
 
+	"drainless/internal/platform/clock"
 	"drainless/internal/platform/processors"
 )
 
 // maxBalanceCount bounds a frameBalance. Beyond it a frame may be delivered twice.
 const maxBalanceCount = 1 << 16
+
+// A NIC is misrouted if the source has forwarded misroutedBurstCount unicast frames, each at least
+// burstInterval after the last, and none has arrived directly. That takes longer than maxPinnedTime.
+const (
+	misroutedBurstCount = 4
+	burstInterval       = 400 * time.Millisecond
+)
 
 // placeholderFrame has a unicast address that no NIC has. A paused QEMU reads one frame
 // ahead, before it knows the guest's header size, so that frame must not be a real one.
@@ -41,9 +51,9 @@ func (b frameBalance) add(frame []byte, change int) int {
 type receiver struct {
 	nics  []nic
 	ports []*receiverPort
-	// The end of ctx releases everything.
-	ctx    context.Context
-	cancel context.CancelFunc
+	// forwardingCtx ends when no further frame is accepted from the source.
+	forwardingCtx context.Context
+	endForwarding context.CancelFunc
 }
 
 // receiverPort is guarded by its mirror's mutex.
@@ -53,13 +63,18 @@ type receiverPort struct {
 	// receives each flooded frame too. Then it is nil.
 	discardedTap *tap
 	balance      frameBalance
+	address      net.HardwareAddr
+	// directCount is the number of frames to address that the tap has carried and the source has not forwarded.
+	directCount   int
+	burstCount    int
+	lastBurstTime time.Time
 }
 
 // startReceiver takes ownership of taps unless it fails.
 func startReceiver(ctx context.Context, nics []nic, taps []*tap) (*receiver, error) {
 	r := &receiver{nics: nics}
 	for index, device := range nics {
-		port := &receiverPort{discardedTap: taps[index], balance: frameBalance{}}
+		port := &receiverPort{discardedTap: taps[index], balance: frameBalance{}, address: device.address}
 		// The guest's own broadcasts, from any address, reach the source and must not return.
 		var err error
 		if port.mirror, err = startMirror(device.tapName, receiverPriority, allOffloads, port.handleFrame, netlink.HANDLE_MIN_EGRESS, netlink.HANDLE_MIN_INGRESS); err != nil {
@@ -68,16 +83,44 @@ func startReceiver(ctx context.Context, nics []nic, taps []*tap) (*receiver, err
 		}
 		r.ports = append(r.ports, port)
 	}
-	r.ctx, r.cancel = context.WithCancel(ctx)
-	context.AfterFunc(r.ctx, r.close)
+	r.forwardingCtx, r.endForwarding = context.WithCancel(ctx)
+	context.AfterFunc(r.forwardingCtx, func() {
+		// The mirrors show when a misrouted NIC receives its frames after all.
+		for r.hasMisroutedNIC() && clock.Sleep(ctx, inspectionInterval) == nil {
+		}
+		r.close()
+	})
 	return r, nil
+}
+
+func (p *receiverPort) isAddressedBy(frame []byte) bool {
+	return bytes.Equal(getDestinationAddress(frame), p.address)
+}
+
+func (p *receiverPort) isMisrouted() (isMisrouted bool) {
+	p.mirror.runAfterReading(func() { isMisrouted = p.burstCount >= misroutedBurstCount && p.directCount <= 0 })
+	return isMisrouted
+}
+
+func (r *receiver) hasMisroutedNIC() bool {
+	return slices.ContainsFunc(r.ports, (*receiverPort).isMisrouted)
+}
+
+// countInjectedFrame offsets the frame's return through the mirror.
+func (p *receiverPort) countInjectedFrame(frame []byte) {
+	if !p.isAddressedBy(frame) {
+		return
+	}
+	if p.directCount--; time.Since(p.lastBurstTime) >= burstInterval {
+		p.burstCount, p.lastBurstTime = p.burstCount+1, time.Now()
+	}
 }
 
 func (p *receiverPort) handleFrame(frame []byte) {
 	if p.discardedTap != nil {
 		p.discardQueuedFrames()
-	} else {
-		p.balance.add(frame, 1)
+	} else if p.balance.add(frame, 1); p.isAddressedBy(frame) {
+		p.directCount++
 	}
 }
 
@@ -116,6 +159,7 @@ func (p *receiverPort) deliverFrame(frame []byte, counts *Counts) {
 		case p.balance.add(frame, -1) >= 0:
 		case p.mirror.injectFrame(frame) == nil:
 			counts.ForwardedCount++
+			p.countInjectedFrame(frame)
 		default:
 			counts.DroppedCount++
 		}
@@ -124,9 +168,9 @@ func (p *receiverPort) deliverFrame(frame []byte, counts *Counts) {
 
 // receiveFrames ends the receiver when the source has finished or failed.
 func (r *receiver) receiveFrames(peer *connection) error {
-	defer r.cancel()
+	defer r.endForwarding()
 	defer processors.Reserve()() // Frames must not wait behind disk requests.
-	context.AfterFunc(r.ctx, func() { peer.Close() })
+	context.AfterFunc(r.forwardingCtx, func() { peer.Close() })
 	if err := errors.Join(peer.sendMessage(messageOpen, struct{}{}), peer.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
@@ -138,11 +182,14 @@ func (r *receiver) receiveFrames(peer *connection) error {
 			return err
 		case kind == messageEnd:
 			counts.DroppedCount += countRefusedFrames()
-			return peer.sendMessage(messageEnd, counts)
+			if err := peer.sendMessage(messageEnd, counts); err != nil || peer.version < misroutingVersion {
+				return err
+			}
+			return peer.sendMessage(messageMisrouting, r.hasMisroutedNIC())
 		case kind == messageFrame && len(payload) > minFrameBytes && int(payload[0]) < len(r.ports):
 			r.ports[payload[0]].deliverFrame(payload[1:], &counts)
 		default:
-			return fmt.Errorf("the message of kind %d with %d bytes is invalid", kind, len(payload))
+			return newInvalidMessageError(kind, payload)
 		}
 	}
 }

@@ -76,12 +76,9 @@ func (t *tap) configureLink() (err error) {
 }
 
 func (t *tap) joinBridge(name string) error {
-	bridge, err := netlink.LinkByName(name)
+	bridge, err := getBridge(name)
 	if err != nil {
-		return fmt.Errorf("bridge %s: %w", name, err)
-	}
-	if bridge.Type() != "bridge" {
-		return fmt.Errorf("%s is an interface of type %s, expected a Linux bridge", name, bridge.Type())
+		return err
 	}
 	// A bridge takes the lowest MTU of its ports.
 	if err := netlink.LinkSetMTU(t.link, min(bridge.Attrs().MTU, maxTapMTU)); err != nil {

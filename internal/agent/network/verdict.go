@@ -1,0 +1,100 @@
+package network
+
+import (
+	"fmt"
+
+	apiv1 "drainless/api/v1"
+)
+
+// The states from stateConverging on are faults, in order of severity.
+const (
+	stateUnverified = apiv1.NetworkState_NETWORK_STATE_UNVERIFIED
+	stateVerified   = apiv1.NetworkState_NETWORK_STATE_VERIFIED
+	stateConverging = apiv1.NetworkState_NETWORK_STATE_CONVERGING
+	stateSuspect    = apiv1.NetworkState_NETWORK_STATE_SUSPECT
+	stateBroken     = apiv1.NetworkState_NETWORK_STATE_BROKEN
+)
+
+// verdict is the result of one check of a port or a network.
+type verdict struct {
+	State  apiv1.NetworkState `json:"state"`
+	Reason string             `json:"reason"`
+}
+
+func newVerdict(state apiv1.NetworkState, format string, arguments ...any) verdict {
+	return verdict{State: state, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+func (v verdict) isFault() bool { return v.State >= stateConverging }
+
+// pathQuality says which probes cross between two hosts. A higher value is better.
+type pathQuality uint8
+
+const (
+	// pathUnknown means that no probe was sent.
+	pathUnknown pathQuality = iota
+	pathBlocked
+	pathOneWay
+	pathSmallFrames
+	pathUnicast
+	pathComplete
+)
+
+func (q pathQuality) String() string {
+	return map[pathQuality]string{
+		pathUnknown:     "no probe can be sent",
+		pathBlocked:     "no probe crosses",
+		pathOneWay:      "probes cross in only one direction",
+		pathSmallFrames: "probes of the size of the bridges' MTU do not cross",
+		pathUnicast:     "broadcast probes do not cross",
+		pathComplete:    "all probes cross",
+	}[q]
+}
+
+// endpoint is what one host knows about its own connection to a network without asking another.
+type endpoint struct {
+	verdict
+	// MTU is zero if it is unknown.
+	MTU int `json:"mtu"`
+	// IsIsolated is true for a bridge without any uplink, and HasUplink if one forwards.
+	IsIsolated bool `json:"is_isolated"`
+	HasUplink  bool `json:"has_uplink"`
+	// BestPath is the best that the agent has had to any host.
+	BestPath pathQuality `json:"best_path"`
+	// ProbeAddress is zero unless the host can exchange probes.
+	ProbeAddress [6]byte `json:"probe_address"`
+}
+
+// side is one host's part of the evidence about a path.
+type side struct {
+	endpoint
+	host string
+	// otherPath is its best path to a third host. It is measured only if the path is not complete.
+	otherPath pathQuality
+}
+
+// judgeSide returns what the path between subject and reference proves about the network of subject.
+func judgeSide(subject, reference side, path pathQuality) verdict {
+	symptom := fmt.Sprintf("%s between %s and %s", path, subject.host, reference.host)
+	isPartial := path == pathOneWay || path == pathSmallFrames
+	switch {
+	case subject.isFault() || subject.State == stateVerified:
+		return subject.verdict
+	case path == pathComplete:
+		return verdict{State: stateVerified}
+	case subject.IsIsolated && reference.HasUplink && path <= pathBlocked:
+		return newVerdict(stateBroken, "the bridge has no uplink, while that of %s has one", reference.host)
+	case path != pathUnknown && reference.otherPath > path:
+		return newVerdict(stateBroken, "%s, while %s has a better path to another host", symptom, reference.host)
+	case subject.otherPath == pathComplete && (path == pathUnknown || reference.otherPath != pathUnknown):
+		return verdict{State: stateVerified}
+	case path == pathUnknown && subject.otherPath != pathUnknown && subject.otherPath < subject.BestPath:
+		return newVerdict(stateSuspect, "%s between %s and its peers, unlike earlier", subject.otherPath, subject.host)
+	case path == pathUnknown || reference.IsIsolated:
+	case path < max(subject.BestPath, reference.BestPath):
+		return newVerdict(stateSuspect, "%s, unlike earlier", symptom)
+	case isPartial && (subject.otherPath != path || reference.otherPath != path):
+		return verdict{State: stateSuspect, Reason: symptom}
+	}
+	return verdict{State: stateUnverified, Reason: symptom}
+}
