@@ -23,6 +23,125 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RecordsState int32
+
+const (
+	RecordsState_RECORDS_STATE_UNSPECIFIED RecordsState = 0
+	RecordsState_RECORDS_STATE_OPEN        RecordsState = 1
+	// Closed until every witness has reported, or an operator confirms.
+	RecordsState_RECORDS_STATE_AWAITING_WITNESSES RecordsState = 2
+	// Closed until an operator confirms: the records are restored, or a node has seen writes that they lack.
+	RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION RecordsState = 3
+	// Open, but no witness answers, so the leader changes nothing.
+	RecordsState_RECORDS_STATE_UNWITNESSED RecordsState = 4
+)
+
+// Enum value maps for RecordsState.
+var (
+	RecordsState_name = map[int32]string{
+		0: "RECORDS_STATE_UNSPECIFIED",
+		1: "RECORDS_STATE_OPEN",
+		2: "RECORDS_STATE_AWAITING_WITNESSES",
+		3: "RECORDS_STATE_AWAITING_CONFIRMATION",
+		4: "RECORDS_STATE_UNWITNESSED",
+	}
+	RecordsState_value = map[string]int32{
+		"RECORDS_STATE_UNSPECIFIED":           0,
+		"RECORDS_STATE_OPEN":                  1,
+		"RECORDS_STATE_AWAITING_WITNESSES":    2,
+		"RECORDS_STATE_AWAITING_CONFIRMATION": 3,
+		"RECORDS_STATE_UNWITNESSED":           4,
+	}
+)
+
+func (x RecordsState) Enum() *RecordsState {
+	p := new(RecordsState)
+	*p = x
+	return p
+}
+
+func (x RecordsState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RecordsState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (RecordsState) Type() protoreflect.EnumType {
+	return &file_api_v1_cluster_proto_enumTypes[0]
+}
+
+func (x RecordsState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RecordsState.Descriptor instead.
+func (RecordsState) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+type WitnessState int32
+
+const (
+	WitnessState_WITNESS_STATE_UNSPECIFIED WitnessState = 0
+	WitnessState_WITNESS_STATE_AGREES      WitnessState = 1
+	WitnessState_WITNESS_STATE_ABSENT      WitnessState = 2
+	// It is connected, and does not save the position.
+	WitnessState_WITNESS_STATE_UNRESPONSIVE WitnessState = 3
+	// It has another data directory than the recorded one, or no position.
+	WitnessState_WITNESS_STATE_EMPTY WitnessState = 4
+	// It has seen writes that the records lack.
+	WitnessState_WITNESS_STATE_DISAGREES WitnessState = 5
+)
+
+// Enum value maps for WitnessState.
+var (
+	WitnessState_name = map[int32]string{
+		0: "WITNESS_STATE_UNSPECIFIED",
+		1: "WITNESS_STATE_AGREES",
+		2: "WITNESS_STATE_ABSENT",
+		3: "WITNESS_STATE_UNRESPONSIVE",
+		4: "WITNESS_STATE_EMPTY",
+		5: "WITNESS_STATE_DISAGREES",
+	}
+	WitnessState_value = map[string]int32{
+		"WITNESS_STATE_UNSPECIFIED":  0,
+		"WITNESS_STATE_AGREES":       1,
+		"WITNESS_STATE_ABSENT":       2,
+		"WITNESS_STATE_UNRESPONSIVE": 3,
+		"WITNESS_STATE_EMPTY":        4,
+		"WITNESS_STATE_DISAGREES":    5,
+	}
+)
+
+func (x WitnessState) Enum() *WitnessState {
+	p := new(WitnessState)
+	*p = x
+	return p
+}
+
+func (x WitnessState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WitnessState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (WitnessState) Type() protoreflect.EnumType {
+	return &file_api_v1_cluster_proto_enumTypes[1]
+}
+
+func (x WitnessState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WitnessState.Descriptor instead.
+func (WitnessState) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
 type GetLeaderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -215,8 +334,10 @@ type ClusterStatus struct {
 	Refusals         []string `protobuf:"bytes,23,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The leader answers INVALID_ARGUMENT to a request with a field that it lacks. Earlier releases ignore the field.
 	RefusesUnknownFields bool `protobuf:"varint,50,opt,name=refuses_unknown_fields,json=refusesUnknownFields,proto3" json:"refuses_unknown_fields,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// While the records are closed the leader admits no node, so only the counts of records are set.
+	Reconciliation *Reconciliation `protobuf:"bytes,60,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -445,6 +566,200 @@ func (x *ClusterStatus) GetRefusesUnknownFields() bool {
 	return false
 }
 
+func (x *ClusterStatus) GetReconciliation() *Reconciliation {
+	if x != nil {
+		return x.Reconciliation
+	}
+	return nil
+}
+
+type ReconcileClusterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty only reads the state. Reconciliation.confirmation_code states that no patch is running, that no machine
+	// which was reported safe will reboot before a new drain, and that the nodes of any later RecoverDisk are up.
+	ConfirmationCode string `protobuf:"bytes,1,opt,name=confirmation_code,json=confirmationCode,proto3" json:"confirmation_code,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReconcileClusterRequest) Reset() {
+	*x = ReconcileClusterRequest{}
+	mi := &file_api_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReconcileClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReconcileClusterRequest) ProtoMessage() {}
+
+func (x *ReconcileClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReconcileClusterRequest.ProtoReflect.Descriptor instead.
+func (*ReconcileClusterRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReconcileClusterRequest) GetConfirmationCode() string {
+	if x != nil {
+		return x.ConfirmationCode
+	}
+	return ""
+}
+
+// Reconciliation says whether the leader knows that its records have every answered write.
+type Reconciliation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State RecordsState           `protobuf:"varint,1,opt,name=state,proto3,enum=drainless.v1.RecordsState" json:"state,omitempty"`
+	// Unless the records are open: the cause and the remedy.
+	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Random. Each confirmation replaces it.
+	Generation uint64           `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	WriteCount uint64           `protobuf:"varint,4,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	Witnesses  []*WitnessStatus `protobuf:"bytes,5,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Empty if there is nothing to confirm. It is valid until the leader changes.
+	ConfirmationCode string `protobuf:"bytes,6,opt,name=confirmation_code,json=confirmationCode,proto3" json:"confirmation_code,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Reconciliation) Reset() {
+	*x = Reconciliation{}
+	mi := &file_api_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reconciliation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reconciliation) ProtoMessage() {}
+
+func (x *Reconciliation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
+func (*Reconciliation) Descriptor() ([]byte, []int) {
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Reconciliation) GetState() RecordsState {
+	if x != nil {
+		return x.State
+	}
+	return RecordsState_RECORDS_STATE_UNSPECIFIED
+}
+
+func (x *Reconciliation) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Reconciliation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Reconciliation) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *Reconciliation) GetWitnesses() []*WitnessStatus {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *Reconciliation) GetConfirmationCode() string {
+	if x != nil {
+		return x.ConfirmationCode
+	}
+	return ""
+}
+
+// WitnessStatus describes a store node that saves the position of the records.
+type WitnessStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State         WitnessState           `protobuf:"varint,2,opt,name=state,proto3,enum=drainless.v1.WitnessState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessStatus) Reset() {
+	*x = WitnessStatus{}
+	mi := &file_api_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessStatus) ProtoMessage() {}
+
+func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessStatus.ProtoReflect.Descriptor instead.
+func (*WitnessStatus) Descriptor() ([]byte, []int) {
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WitnessStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WitnessStatus) GetState() WitnessState {
+	if x != nil {
+		return x.State
+	}
+	return WitnessState_WITNESS_STATE_UNSPECIFIED
+}
+
 // FeatureStatus describes behaviour that a node of an earlier release would misread.
 type FeatureStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -459,7 +774,7 @@ type FeatureStatus struct {
 
 func (x *FeatureStatus) Reset() {
 	*x = FeatureStatus{}
-	mi := &file_api_v1_cluster_proto_msgTypes[4]
+	mi := &file_api_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +786,7 @@ func (x *FeatureStatus) String() string {
 func (*FeatureStatus) ProtoMessage() {}
 
 func (x *FeatureStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_cluster_proto_msgTypes[4]
+	mi := &file_api_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +799,7 @@ func (x *FeatureStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureStatus.ProtoReflect.Descriptor instead.
 func (*FeatureStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeatureStatus) GetName() string {
@@ -529,7 +844,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_api_v1_cluster_proto_msgTypes[5]
+	mi := &file_api_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +856,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_cluster_proto_msgTypes[5]
+	mi := &file_api_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +869,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -604,7 +919,7 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
 	"\ais_self\x18\x04 \x01(\bR\x06isSelf\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xab\t\n" +
+	"\x17GetClusterStatusRequest\"\xf1\t\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12@\n" +
@@ -637,7 +952,23 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\bfeatures\x18\x15 \x03(\v2\x1b.drainless.v1.FeatureStatusR\bfeatures\x12,\n" +
 	"\x12refused_node_count\x18\x16 \x01(\rR\x10refusedNodeCount\x12\x1a\n" +
 	"\brefusals\x18\x17 \x03(\tR\brefusals\x124\n" +
-	"\x16refuses_unknown_fields\x182 \x01(\bR\x14refusesUnknownFields\"\x99\x01\n" +
+	"\x16refuses_unknown_fields\x182 \x01(\bR\x14refusesUnknownFields\x12D\n" +
+	"\x0ereconciliation\x18< \x01(\v2\x1c.drainless.v1.ReconciliationR\x0ereconciliation\"F\n" +
+	"\x17ReconcileClusterRequest\x12+\n" +
+	"\x11confirmation_code\x18\x01 \x01(\tR\x10confirmationCode\"\x81\x02\n" +
+	"\x0eReconciliation\x120\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.drainless.v1.RecordsStateR\x05state\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x06R\n" +
+	"generation\x12\x1f\n" +
+	"\vwrite_count\x18\x04 \x01(\x04R\n" +
+	"writeCount\x129\n" +
+	"\twitnesses\x18\x05 \x03(\v2\x1b.drainless.v1.WitnessStatusR\twitnesses\x12+\n" +
+	"\x11confirmation_code\x18\x06 \x01(\tR\x10confirmationCode\"U\n" +
+	"\rWitnessStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1a.drainless.v1.WitnessStateR\x05state\"\x99\x01\n" +
 	"\rFeatureStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -650,7 +981,20 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\tis_leader\x18\x03 \x01(\bR\bisLeader\x12!\n" +
 	"\fis_connected\x18\x04 \x01(\bR\visConnected\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x05 \x01(\rR\tnodeCountB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"node_count\x18\x05 \x01(\rR\tnodeCount*\xb3\x01\n" +
+	"\fRecordsState\x12\x1d\n" +
+	"\x19RECORDS_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12RECORDS_STATE_OPEN\x10\x01\x12$\n" +
+	" RECORDS_STATE_AWAITING_WITNESSES\x10\x02\x12'\n" +
+	"#RECORDS_STATE_AWAITING_CONFIRMATION\x10\x03\x12\x1d\n" +
+	"\x19RECORDS_STATE_UNWITNESSED\x10\x04*\xb7\x01\n" +
+	"\fWitnessState\x12\x1d\n" +
+	"\x19WITNESS_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14WITNESS_STATE_AGREES\x10\x01\x12\x18\n" +
+	"\x14WITNESS_STATE_ABSENT\x10\x02\x12\x1e\n" +
+	"\x1aWITNESS_STATE_UNRESPONSIVE\x10\x03\x12\x17\n" +
+	"\x13WITNESS_STATE_EMPTY\x10\x04\x12\x1b\n" +
+	"\x17WITNESS_STATE_DISAGREES\x10\x05B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_cluster_proto_rawDescOnce sync.Once
@@ -664,23 +1008,33 @@ func file_api_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_api_v1_cluster_proto_rawDescData
 }
 
-var file_api_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_v1_cluster_proto_goTypes = []any{
-	(*GetLeaderRequest)(nil),        // 0: drainless.v1.GetLeaderRequest
-	(*GetLeaderResponse)(nil),       // 1: drainless.v1.GetLeaderResponse
-	(*GetClusterStatusRequest)(nil), // 2: drainless.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 3: drainless.v1.ClusterStatus
-	(*FeatureStatus)(nil),           // 4: drainless.v1.FeatureStatus
-	(*ControllerStatus)(nil),        // 5: drainless.v1.ControllerStatus
+	(RecordsState)(0),               // 0: drainless.v1.RecordsState
+	(WitnessState)(0),               // 1: drainless.v1.WitnessState
+	(*GetLeaderRequest)(nil),        // 2: drainless.v1.GetLeaderRequest
+	(*GetLeaderResponse)(nil),       // 3: drainless.v1.GetLeaderResponse
+	(*GetClusterStatusRequest)(nil), // 4: drainless.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 5: drainless.v1.ClusterStatus
+	(*ReconcileClusterRequest)(nil), // 6: drainless.v1.ReconcileClusterRequest
+	(*Reconciliation)(nil),          // 7: drainless.v1.Reconciliation
+	(*WitnessStatus)(nil),           // 8: drainless.v1.WitnessStatus
+	(*FeatureStatus)(nil),           // 9: drainless.v1.FeatureStatus
+	(*ControllerStatus)(nil),        // 10: drainless.v1.ControllerStatus
 }
 var file_api_v1_cluster_proto_depIdxs = []int32{
-	5, // 0: drainless.v1.ClusterStatus.controllers:type_name -> drainless.v1.ControllerStatus
-	4, // 1: drainless.v1.ClusterStatus.features:type_name -> drainless.v1.FeatureStatus
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	10, // 0: drainless.v1.ClusterStatus.controllers:type_name -> drainless.v1.ControllerStatus
+	9,  // 1: drainless.v1.ClusterStatus.features:type_name -> drainless.v1.FeatureStatus
+	7,  // 2: drainless.v1.ClusterStatus.reconciliation:type_name -> drainless.v1.Reconciliation
+	0,  // 3: drainless.v1.Reconciliation.state:type_name -> drainless.v1.RecordsState
+	8,  // 4: drainless.v1.Reconciliation.witnesses:type_name -> drainless.v1.WitnessStatus
+	1,  // 5: drainless.v1.WitnessStatus.state:type_name -> drainless.v1.WitnessState
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_cluster_proto_init() }
@@ -693,13 +1047,14 @@ func file_api_v1_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_cluster_proto_rawDesc), len(file_api_v1_cluster_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      2,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_v1_cluster_proto_goTypes,
 		DependencyIndexes: file_api_v1_cluster_proto_depIdxs,
+		EnumInfos:         file_api_v1_cluster_proto_enumTypes,
 		MessageInfos:      file_api_v1_cluster_proto_msgTypes,
 	}.Build()
 	File_api_v1_cluster_proto = out.File

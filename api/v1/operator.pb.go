@@ -38,10 +38,11 @@ var File_api_v1_operator_proto protoreflect.FileDescriptor
 
 const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xe5\x1c\n" +
+	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xbe\x1d\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
-	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12A\n" +
+	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12W\n" +
+	"\x10ReconcileCluster\x12%.drainless.v1.ReconcileClusterRequest\x1a\x1c.drainless.v1.Reconciliation\x12A\n" +
 	"\n" +
 	"CreateDisk\x12\x1f.drainless.v1.CreateDiskRequest\x1a\x12.drainless.v1.Disk\x12L\n" +
 	"\tListDisks\x12\x1e.drainless.v1.ListDisksRequest\x1a\x1f.drainless.v1.ListDisksResponse\x12O\n" +
@@ -97,184 +98,188 @@ const file_api_v1_operator_proto_rawDesc = "" +
 var file_api_v1_operator_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),           // 0: drainless.v1.GetLeaderRequest
 	(*GetClusterStatusRequest)(nil),    // 1: drainless.v1.GetClusterStatusRequest
-	(*CreateDiskRequest)(nil),          // 2: drainless.v1.CreateDiskRequest
-	(*ListDisksRequest)(nil),           // 3: drainless.v1.ListDisksRequest
-	(*DeleteDiskRequest)(nil),          // 4: drainless.v1.DeleteDiskRequest
-	(*GrantDiskRequest)(nil),           // 5: drainless.v1.GrantDiskRequest
-	(*RenewDiskGrantRequest)(nil),      // 6: drainless.v1.RenewDiskGrantRequest
-	(*ReleaseDiskRequest)(nil),         // 7: drainless.v1.ReleaseDiskRequest
-	(*RecoverDiskRequest)(nil),         // 8: drainless.v1.RecoverDiskRequest
-	(*ListOrphanDisksRequest)(nil),     // 9: drainless.v1.ListOrphanDisksRequest
-	(*AdoptDiskRequest)(nil),           // 10: drainless.v1.AdoptDiskRequest
-	(*CreateVmRequest)(nil),            // 11: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),             // 12: drainless.v1.ListVmsRequest
-	(*GetVmRequest)(nil),               // 13: drainless.v1.GetVmRequest
-	(*UpdateVmRequest)(nil),            // 14: drainless.v1.UpdateVmRequest
-	(*MigrateVmRequest)(nil),           // 15: drainless.v1.MigrateVmRequest
-	(*StopVmRequest)(nil),              // 16: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),             // 17: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),            // 18: drainless.v1.DeleteVmRequest
-	(*ControlGuestRequest)(nil),        // 19: drainless.v1.ControlGuestRequest
-	(*ListHostsRequest)(nil),           // 20: drainless.v1.ListHostsRequest
-	(*GetHostRequest)(nil),             // 21: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),         // 22: drainless.v1.CordonHostsRequest
-	(*UncordonHostsRequest)(nil),       // 23: drainless.v1.UncordonHostsRequest
-	(*DrainHostsRequest)(nil),          // 24: drainless.v1.DrainHostsRequest
-	(*GetDrainRequest)(nil),            // 25: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),     // 26: drainless.v1.ConfirmHostDownRequest
-	(*RemoveHostRequest)(nil),          // 27: drainless.v1.RemoveHostRequest
-	(*WaitForSafeHostsRequest)(nil),    // 28: drainless.v1.WaitForSafeHostsRequest
-	(*PlanWaveRequest)(nil),            // 29: drainless.v1.PlanWaveRequest
-	(*StartWaveRequest)(nil),           // 30: drainless.v1.StartWaveRequest
-	(*GetWaveRequest)(nil),             // 31: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),           // 32: drainless.v1.ListWavesRequest
-	(*ControlWaveRequest)(nil),         // 33: drainless.v1.ControlWaveRequest
-	(*ListWaveHostsRequest)(nil),       // 34: drainless.v1.ListWaveHostsRequest
-	(*ClaimWaveHostsRequest)(nil),      // 35: drainless.v1.ClaimWaveHostsRequest
-	(*AcknowledgePatchRequest)(nil),    // 36: drainless.v1.AcknowledgePatchRequest
-	(*ListMigrationsRequest)(nil),      // 37: drainless.v1.ListMigrationsRequest
-	(*GetMigrationRequest)(nil),        // 38: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),     // 39: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),    // 40: drainless.v1.ResolveMigrationRequest
-	(*ListStoresRequest)(nil),          // 41: drainless.v1.ListStoresRequest
-	(*AddStoreRequest)(nil),            // 42: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),         // 43: drainless.v1.RemoveStoreRequest
-	(*SetStoreMaintenanceRequest)(nil), // 44: drainless.v1.SetStoreMaintenanceRequest
-	(*ConfirmStoreEmptyRequest)(nil),   // 45: drainless.v1.ConfirmStoreEmptyRequest
-	(*ConfirmStoreDownRequest)(nil),    // 46: drainless.v1.ConfirmStoreDownRequest
-	(*AbandonStoreRequest)(nil),        // 47: drainless.v1.AbandonStoreRequest
-	(*GetLeaderResponse)(nil),          // 48: drainless.v1.GetLeaderResponse
-	(*ClusterStatus)(nil),              // 49: drainless.v1.ClusterStatus
-	(*Disk)(nil),                       // 50: drainless.v1.Disk
-	(*ListDisksResponse)(nil),          // 51: drainless.v1.ListDisksResponse
-	(*DeleteDiskResponse)(nil),         // 52: drainless.v1.DeleteDiskResponse
-	(*GrantDiskResponse)(nil),          // 53: drainless.v1.GrantDiskResponse
-	(*RenewDiskGrantResponse)(nil),     // 54: drainless.v1.RenewDiskGrantResponse
-	(*ReleaseDiskResponse)(nil),        // 55: drainless.v1.ReleaseDiskResponse
-	(*RecoveryPlan)(nil),               // 56: drainless.v1.RecoveryPlan
-	(*ListOrphanDisksResponse)(nil),    // 57: drainless.v1.ListOrphanDisksResponse
-	(*Vm)(nil),                         // 58: drainless.v1.Vm
-	(*ListVmsResponse)(nil),            // 59: drainless.v1.ListVmsResponse
-	(*MigrateVmResponse)(nil),          // 60: drainless.v1.MigrateVmResponse
-	(*DeleteVmResponse)(nil),           // 61: drainless.v1.DeleteVmResponse
-	(*GuestStatus)(nil),                // 62: drainless.v1.GuestStatus
-	(*ListHostsResponse)(nil),          // 63: drainless.v1.ListHostsResponse
-	(*Host)(nil),                       // 64: drainless.v1.Host
-	(*CordonHostsResponse)(nil),        // 65: drainless.v1.CordonHostsResponse
-	(*UncordonHostsResponse)(nil),      // 66: drainless.v1.UncordonHostsResponse
-	(*Drain)(nil),                      // 67: drainless.v1.Drain
-	(*RemoveHostResponse)(nil),         // 68: drainless.v1.RemoveHostResponse
-	(*WaitForSafeHostsResponse)(nil),   // 69: drainless.v1.WaitForSafeHostsResponse
-	(*WavePlan)(nil),                   // 70: drainless.v1.WavePlan
-	(*Wave)(nil),                       // 71: drainless.v1.Wave
-	(*ListWavesResponse)(nil),          // 72: drainless.v1.ListWavesResponse
-	(*ListWaveHostsResponse)(nil),      // 73: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsResponse)(nil),     // 74: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchResponse)(nil),   // 75: drainless.v1.AcknowledgePatchResponse
-	(*ListMigrationsResponse)(nil),     // 76: drainless.v1.ListMigrationsResponse
-	(*Migration)(nil),                  // 77: drainless.v1.Migration
-	(*ListStoresResponse)(nil),         // 78: drainless.v1.ListStoresResponse
-	(*Store)(nil),                      // 79: drainless.v1.Store
+	(*ReconcileClusterRequest)(nil),    // 2: drainless.v1.ReconcileClusterRequest
+	(*CreateDiskRequest)(nil),          // 3: drainless.v1.CreateDiskRequest
+	(*ListDisksRequest)(nil),           // 4: drainless.v1.ListDisksRequest
+	(*DeleteDiskRequest)(nil),          // 5: drainless.v1.DeleteDiskRequest
+	(*GrantDiskRequest)(nil),           // 6: drainless.v1.GrantDiskRequest
+	(*RenewDiskGrantRequest)(nil),      // 7: drainless.v1.RenewDiskGrantRequest
+	(*ReleaseDiskRequest)(nil),         // 8: drainless.v1.ReleaseDiskRequest
+	(*RecoverDiskRequest)(nil),         // 9: drainless.v1.RecoverDiskRequest
+	(*ListOrphanDisksRequest)(nil),     // 10: drainless.v1.ListOrphanDisksRequest
+	(*AdoptDiskRequest)(nil),           // 11: drainless.v1.AdoptDiskRequest
+	(*CreateVmRequest)(nil),            // 12: drainless.v1.CreateVmRequest
+	(*ListVmsRequest)(nil),             // 13: drainless.v1.ListVmsRequest
+	(*GetVmRequest)(nil),               // 14: drainless.v1.GetVmRequest
+	(*UpdateVmRequest)(nil),            // 15: drainless.v1.UpdateVmRequest
+	(*MigrateVmRequest)(nil),           // 16: drainless.v1.MigrateVmRequest
+	(*StopVmRequest)(nil),              // 17: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),             // 18: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),            // 19: drainless.v1.DeleteVmRequest
+	(*ControlGuestRequest)(nil),        // 20: drainless.v1.ControlGuestRequest
+	(*ListHostsRequest)(nil),           // 21: drainless.v1.ListHostsRequest
+	(*GetHostRequest)(nil),             // 22: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),         // 23: drainless.v1.CordonHostsRequest
+	(*UncordonHostsRequest)(nil),       // 24: drainless.v1.UncordonHostsRequest
+	(*DrainHostsRequest)(nil),          // 25: drainless.v1.DrainHostsRequest
+	(*GetDrainRequest)(nil),            // 26: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),     // 27: drainless.v1.ConfirmHostDownRequest
+	(*RemoveHostRequest)(nil),          // 28: drainless.v1.RemoveHostRequest
+	(*WaitForSafeHostsRequest)(nil),    // 29: drainless.v1.WaitForSafeHostsRequest
+	(*PlanWaveRequest)(nil),            // 30: drainless.v1.PlanWaveRequest
+	(*StartWaveRequest)(nil),           // 31: drainless.v1.StartWaveRequest
+	(*GetWaveRequest)(nil),             // 32: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),           // 33: drainless.v1.ListWavesRequest
+	(*ControlWaveRequest)(nil),         // 34: drainless.v1.ControlWaveRequest
+	(*ListWaveHostsRequest)(nil),       // 35: drainless.v1.ListWaveHostsRequest
+	(*ClaimWaveHostsRequest)(nil),      // 36: drainless.v1.ClaimWaveHostsRequest
+	(*AcknowledgePatchRequest)(nil),    // 37: drainless.v1.AcknowledgePatchRequest
+	(*ListMigrationsRequest)(nil),      // 38: drainless.v1.ListMigrationsRequest
+	(*GetMigrationRequest)(nil),        // 39: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),     // 40: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),    // 41: drainless.v1.ResolveMigrationRequest
+	(*ListStoresRequest)(nil),          // 42: drainless.v1.ListStoresRequest
+	(*AddStoreRequest)(nil),            // 43: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),         // 44: drainless.v1.RemoveStoreRequest
+	(*SetStoreMaintenanceRequest)(nil), // 45: drainless.v1.SetStoreMaintenanceRequest
+	(*ConfirmStoreEmptyRequest)(nil),   // 46: drainless.v1.ConfirmStoreEmptyRequest
+	(*ConfirmStoreDownRequest)(nil),    // 47: drainless.v1.ConfirmStoreDownRequest
+	(*AbandonStoreRequest)(nil),        // 48: drainless.v1.AbandonStoreRequest
+	(*GetLeaderResponse)(nil),          // 49: drainless.v1.GetLeaderResponse
+	(*ClusterStatus)(nil),              // 50: drainless.v1.ClusterStatus
+	(*Reconciliation)(nil),             // 51: drainless.v1.Reconciliation
+	(*Disk)(nil),                       // 52: drainless.v1.Disk
+	(*ListDisksResponse)(nil),          // 53: drainless.v1.ListDisksResponse
+	(*DeleteDiskResponse)(nil),         // 54: drainless.v1.DeleteDiskResponse
+	(*GrantDiskResponse)(nil),          // 55: drainless.v1.GrantDiskResponse
+	(*RenewDiskGrantResponse)(nil),     // 56: drainless.v1.RenewDiskGrantResponse
+	(*ReleaseDiskResponse)(nil),        // 57: drainless.v1.ReleaseDiskResponse
+	(*RecoveryPlan)(nil),               // 58: drainless.v1.RecoveryPlan
+	(*ListOrphanDisksResponse)(nil),    // 59: drainless.v1.ListOrphanDisksResponse
+	(*Vm)(nil),                         // 60: drainless.v1.Vm
+	(*ListVmsResponse)(nil),            // 61: drainless.v1.ListVmsResponse
+	(*MigrateVmResponse)(nil),          // 62: drainless.v1.MigrateVmResponse
+	(*DeleteVmResponse)(nil),           // 63: drainless.v1.DeleteVmResponse
+	(*GuestStatus)(nil),                // 64: drainless.v1.GuestStatus
+	(*ListHostsResponse)(nil),          // 65: drainless.v1.ListHostsResponse
+	(*Host)(nil),                       // 66: drainless.v1.Host
+	(*CordonHostsResponse)(nil),        // 67: drainless.v1.CordonHostsResponse
+	(*UncordonHostsResponse)(nil),      // 68: drainless.v1.UncordonHostsResponse
+	(*Drain)(nil),                      // 69: drainless.v1.Drain
+	(*RemoveHostResponse)(nil),         // 70: drainless.v1.RemoveHostResponse
+	(*WaitForSafeHostsResponse)(nil),   // 71: drainless.v1.WaitForSafeHostsResponse
+	(*WavePlan)(nil),                   // 72: drainless.v1.WavePlan
+	(*Wave)(nil),                       // 73: drainless.v1.Wave
+	(*ListWavesResponse)(nil),          // 74: drainless.v1.ListWavesResponse
+	(*ListWaveHostsResponse)(nil),      // 75: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsResponse)(nil),     // 76: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchResponse)(nil),   // 77: drainless.v1.AcknowledgePatchResponse
+	(*ListMigrationsResponse)(nil),     // 78: drainless.v1.ListMigrationsResponse
+	(*Migration)(nil),                  // 79: drainless.v1.Migration
+	(*ListStoresResponse)(nil),         // 80: drainless.v1.ListStoresResponse
+	(*Store)(nil),                      // 81: drainless.v1.Store
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
 	1,  // 1: drainless.v1.OperatorService.GetClusterStatus:input_type -> drainless.v1.GetClusterStatusRequest
-	2,  // 2: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
-	3,  // 3: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
-	4,  // 4: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
-	5,  // 5: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
-	6,  // 6: drainless.v1.OperatorService.RenewDiskGrant:input_type -> drainless.v1.RenewDiskGrantRequest
-	7,  // 7: drainless.v1.OperatorService.ReleaseDisk:input_type -> drainless.v1.ReleaseDiskRequest
-	8,  // 8: drainless.v1.OperatorService.RecoverDisk:input_type -> drainless.v1.RecoverDiskRequest
-	9,  // 9: drainless.v1.OperatorService.ListOrphanDisks:input_type -> drainless.v1.ListOrphanDisksRequest
-	10, // 10: drainless.v1.OperatorService.AdoptDisk:input_type -> drainless.v1.AdoptDiskRequest
-	11, // 11: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
-	12, // 12: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
-	13, // 13: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
-	14, // 14: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
-	15, // 15: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
-	16, // 16: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
-	17, // 17: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
-	18, // 18: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
-	19, // 19: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
-	20, // 20: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
-	21, // 21: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
-	22, // 22: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
-	23, // 23: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
-	24, // 24: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
-	25, // 25: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
-	26, // 26: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
-	27, // 27: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
-	28, // 28: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	29, // 29: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
-	30, // 30: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
-	31, // 31: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
-	32, // 32: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
-	33, // 33: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
-	34, // 34: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
-	35, // 35: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
-	36, // 36: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
-	37, // 37: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	38, // 38: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	39, // 39: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	40, // 40: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	41, // 41: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	42, // 42: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	43, // 43: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	44, // 44: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
-	45, // 45: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
-	46, // 46: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
-	47, // 47: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
-	48, // 48: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	49, // 49: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	50, // 50: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	51, // 51: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	52, // 52: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	53, // 53: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	54, // 54: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
-	55, // 55: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
-	56, // 56: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
-	57, // 57: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
-	50, // 58: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
-	58, // 59: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	59, // 60: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	58, // 61: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	58, // 62: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
-	60, // 63: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	58, // 64: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	58, // 65: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	61, // 66: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	62, // 67: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	63, // 68: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	64, // 69: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	65, // 70: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	66, // 71: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	67, // 72: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	67, // 73: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	64, // 74: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	68, // 75: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
-	69, // 76: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	70, // 77: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	71, // 78: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	71, // 79: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	72, // 80: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	71, // 81: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	73, // 82: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	74, // 83: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	75, // 84: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	76, // 85: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	77, // 86: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	77, // 87: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	58, // 88: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	78, // 89: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	79, // 90: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	79, // 91: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	79, // 92: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
-	79, // 93: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
-	79, // 94: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
-	79, // 95: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
-	48, // [48:96] is the sub-list for method output_type
-	0,  // [0:48] is the sub-list for method input_type
+	2,  // 2: drainless.v1.OperatorService.ReconcileCluster:input_type -> drainless.v1.ReconcileClusterRequest
+	3,  // 3: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
+	4,  // 4: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
+	5,  // 5: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
+	6,  // 6: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
+	7,  // 7: drainless.v1.OperatorService.RenewDiskGrant:input_type -> drainless.v1.RenewDiskGrantRequest
+	8,  // 8: drainless.v1.OperatorService.ReleaseDisk:input_type -> drainless.v1.ReleaseDiskRequest
+	9,  // 9: drainless.v1.OperatorService.RecoverDisk:input_type -> drainless.v1.RecoverDiskRequest
+	10, // 10: drainless.v1.OperatorService.ListOrphanDisks:input_type -> drainless.v1.ListOrphanDisksRequest
+	11, // 11: drainless.v1.OperatorService.AdoptDisk:input_type -> drainless.v1.AdoptDiskRequest
+	12, // 12: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
+	13, // 13: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
+	14, // 14: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
+	15, // 15: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
+	16, // 16: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
+	17, // 17: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
+	18, // 18: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
+	19, // 19: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
+	20, // 20: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
+	21, // 21: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
+	22, // 22: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
+	23, // 23: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
+	24, // 24: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
+	25, // 25: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
+	26, // 26: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
+	27, // 27: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
+	28, // 28: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
+	29, // 29: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	30, // 30: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
+	31, // 31: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
+	32, // 32: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
+	33, // 33: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
+	34, // 34: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
+	35, // 35: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
+	36, // 36: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
+	37, // 37: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	38, // 38: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	39, // 39: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	40, // 40: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	41, // 41: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	42, // 42: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	43, // 43: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	44, // 44: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	45, // 45: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
+	46, // 46: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
+	47, // 47: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
+	48, // 48: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
+	49, // 49: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	50, // 50: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	51, // 51: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
+	52, // 52: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	53, // 53: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	54, // 54: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	55, // 55: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	56, // 56: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
+	57, // 57: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	58, // 58: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
+	59, // 59: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
+	52, // 60: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
+	60, // 61: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	61, // 62: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	60, // 63: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	60, // 64: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
+	62, // 65: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	60, // 66: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	60, // 67: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	63, // 68: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	64, // 69: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	65, // 70: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	66, // 71: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	67, // 72: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	68, // 73: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	69, // 74: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	69, // 75: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	66, // 76: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	70, // 77: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
+	71, // 78: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	72, // 79: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	73, // 80: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	73, // 81: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	74, // 82: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	73, // 83: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	75, // 84: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	76, // 85: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	77, // 86: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	78, // 87: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	79, // 88: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	79, // 89: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	60, // 90: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	80, // 91: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	81, // 92: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	81, // 93: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	81, // 94: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
+	81, // 95: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
+	81, // 96: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
+	81, // 97: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
+	49, // [49:98] is the sub-list for method output_type
+	0,  // [0:49] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

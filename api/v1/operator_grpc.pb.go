@@ -35,6 +35,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	OperatorService_GetLeader_FullMethodName           = "/drainless.v1.OperatorService/GetLeader"
 	OperatorService_GetClusterStatus_FullMethodName    = "/drainless.v1.OperatorService/GetClusterStatus"
+	OperatorService_ReconcileCluster_FullMethodName    = "/drainless.v1.OperatorService/ReconcileCluster"
 	OperatorService_CreateDisk_FullMethodName          = "/drainless.v1.OperatorService/CreateDisk"
 	OperatorService_ListDisks_FullMethodName           = "/drainless.v1.OperatorService/ListDisks"
 	OperatorService_DeleteDisk_FullMethodName          = "/drainless.v1.OperatorService/DeleteDisk"
@@ -90,6 +91,9 @@ type OperatorServiceClient interface {
 	// Any controller answers this, from its own view.
 	GetLeader(ctx context.Context, in *GetLeaderRequest, opts ...grpc.CallOption) (*GetLeaderResponse, error)
 	GetClusterStatus(ctx context.Context, in *GetClusterStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// The leader answers only this and GetClusterStatus while its records are closed. A confirmation gives
+	// up any writes that they lack, aborts waves and drains, and drops pending starts, stops and deletions.
+	ReconcileCluster(ctx context.Context, in *ReconcileClusterRequest, opts ...grpc.CallOption) (*Reconciliation, error)
 	CreateDisk(ctx context.Context, in *CreateDiskRequest, opts ...grpc.CallOption) (*Disk, error)
 	ListDisks(ctx context.Context, in *ListDisksRequest, opts ...grpc.CallOption) (*ListDisksResponse, error)
 	DeleteDisk(ctx context.Context, in *DeleteDiskRequest, opts ...grpc.CallOption) (*DeleteDiskResponse, error)
@@ -184,6 +188,16 @@ func (c *operatorServiceClient) GetClusterStatus(ctx context.Context, in *GetClu
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
 	err := c.cc.Invoke(ctx, OperatorService_GetClusterStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) ReconcileCluster(ctx context.Context, in *ReconcileClusterRequest, opts ...grpc.CallOption) (*Reconciliation, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Reconciliation)
+	err := c.cc.Invoke(ctx, OperatorService_ReconcileCluster_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -657,6 +671,9 @@ type OperatorServiceServer interface {
 	// Any controller answers this, from its own view.
 	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
 	GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error)
+	// The leader answers only this and GetClusterStatus while its records are closed. A confirmation gives
+	// up any writes that they lack, aborts waves and drains, and drops pending starts, stops and deletions.
+	ReconcileCluster(context.Context, *ReconcileClusterRequest) (*Reconciliation, error)
 	CreateDisk(context.Context, *CreateDiskRequest) (*Disk, error)
 	ListDisks(context.Context, *ListDisksRequest) (*ListDisksResponse, error)
 	DeleteDisk(context.Context, *DeleteDiskRequest) (*DeleteDiskResponse, error)
@@ -742,6 +759,9 @@ func (UnimplementedOperatorServiceServer) GetLeader(context.Context, *GetLeaderR
 }
 func (UnimplementedOperatorServiceServer) GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClusterStatus not implemented")
+}
+func (UnimplementedOperatorServiceServer) ReconcileCluster(context.Context, *ReconcileClusterRequest) (*Reconciliation, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReconcileCluster not implemented")
 }
 func (UnimplementedOperatorServiceServer) CreateDisk(context.Context, *CreateDiskRequest) (*Disk, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateDisk not implemented")
@@ -934,6 +954,24 @@ func _OperatorService_GetClusterStatus_Handler(srv interface{}, ctx context.Cont
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).GetClusterStatus(ctx, req.(*GetClusterStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_ReconcileCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReconcileClusterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ReconcileCluster(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ReconcileCluster_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ReconcileCluster(ctx, req.(*ReconcileClusterRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1780,6 +1818,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClusterStatus",
 			Handler:    _OperatorService_GetClusterStatus_Handler,
+		},
+		{
+			MethodName: "ReconcileCluster",
+			Handler:    _OperatorService_ReconcileCluster_Handler,
 		},
 		{
 			MethodName: "CreateDisk",

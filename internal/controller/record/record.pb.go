@@ -36,10 +36,12 @@ type Leadership struct {
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Tells a restart of the leader from a second process with its name.
 	OriginHash uint32 `protobuf:"fixed32,6,opt,name=origin_hash,json=originHash,proto3" json:"origin_hash,omitempty"`
-	// Absent after a restore, and under a leader of an earlier release.
-	Lineage       *Lineage `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Absent in the records of a release before e5a5bb6.
+	Lineage *Lineage `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The leader takes relay.PositionReport, and no Hello before it has sent relay.Envelope.witnessed_position.
+	TakesPositionReports bool `protobuf:"varint,8,opt,name=takes_position_reports,json=takesPositionReports,proto3" json:"takes_position_reports,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Leadership) Reset() {
@@ -121,23 +123,37 @@ func (x *Leadership) GetLineage() *Lineage {
 	return nil
 }
 
-// Lineage identifies a set of records and how far it has been written.
+func (x *Leadership) GetTakesPositionReports() bool {
+	if x != nil {
+		return x.TakesPositionReports
+	}
+	return false
+}
+
+// Lineage identifies a set of records, how far it has been written, and which nodes witness that.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random.
+	// The generation. It is random, and each confirmation replaces it.
 	RecordsId uint64 `protobuf:"fixed64,1,opt,name=records_id,json=recordsId,proto3" json:"records_id,omitempty"`
 	// A node may come from other records if it last followed them in a lower term than this.
 	AcceptedTerm uint64 `protobuf:"varint,2,opt,name=accepted_term,json=acceptedTerm,proto3" json:"accepted_term,omitempty"`
-	// Counts the transactions that changed a record.
+	// Counts the transactions that changed a record or the witnesses, or opened a term.
 	WriteCount uint64 `protobuf:"varint,3,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	// The latest terms, oldest first.
 	TermStarts []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	// Nodes are told no position until the records have had a disk.
+	// The records have never had a disk or a VM.
 	IsUnused bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
 	// Outdated records were accepted, and MarkRestored has not been applied to all of them yet.
-	NeedsRestoreMarks bool `protobuf:"varint,6,opt,name=needs_restore_marks,json=needsRestoreMarks,proto3" json:"needs_restore_marks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	NeedsRestoreMarks bool       `protobuf:"varint,6,opt,name=needs_restore_marks,json=needsRestoreMarks,proto3" json:"needs_restore_marks,omitempty"`
+	Witnesses         []*Witness `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Unless empty, why only a confirmation opens these records.
+	Dispute string `protobuf:"bytes,8,opt,name=dispute,proto3" json:"dispute,omitempty"`
+	// The code of the confirmation that started this generation.
+	ConfirmationCode string `protobuf:"bytes,9,opt,name=confirmation_code,json=confirmationCode,proto3" json:"confirmation_code,omitempty"`
+	// The generation has not been open yet, so its witnesses may have a position of another.
+	IsNewGeneration bool `protobuf:"varint,10,opt,name=is_new_generation,json=isNewGeneration,proto3" json:"is_new_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -212,18 +228,127 @@ func (x *Lineage) GetNeedsRestoreMarks() bool {
 	return false
 }
 
+func (x *Lineage) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *Lineage) GetDispute() string {
+	if x != nil {
+		return x.Dispute
+	}
+	return ""
+}
+
+func (x *Lineage) GetConfirmationCode() string {
+	if x != nil {
+		return x.ConfirmationCode
+	}
+	return ""
+}
+
+func (x *Lineage) GetIsNewGeneration() bool {
+	if x != nil {
+		return x.IsNewGeneration
+	}
+	return false
+}
+
+// Witness is a store node that saves the position of the records.
+type Witness struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// These two are from the time at which it joined.
+	FailureDomain string `protobuf:"bytes,3,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	MachineId     string `protobuf:"bytes,4,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// No other witness is known to have saved its addition, so its own saves release nothing.
+	IsJoining     bool `protobuf:"varint,5,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Witness) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Witness) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Witness) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
+func (x *Witness) GetMachineId() string {
+	if x != nil {
+		return x.MachineId
+	}
+	return ""
+}
+
+func (x *Witness) GetIsJoining() bool {
+	if x != nil {
+		return x.IsJoining
+	}
+	return false
+}
+
 // TermStart is the write count with which a term began.
 type TermStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	WriteCount    uint64                 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Term       uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	WriteCount uint64                 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// Random. Zero for a term of release e5a5bb6.
+	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	mi := &file_internal_controller_record_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +360,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[2]
+	mi := &file_internal_controller_record_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +373,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TermStart) GetTerm() uint64 {
@@ -261,6 +386,13 @@ func (x *TermStart) GetTerm() uint64 {
 func (x *TermStart) GetWriteCount() uint64 {
 	if x != nil {
 		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *TermStart) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
@@ -279,7 +411,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[3]
+	mi := &file_internal_controller_record_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +423,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[3]
+	mi := &file_internal_controller_record_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +436,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetId() uint64 {
@@ -348,7 +480,7 @@ type ConsoleInput struct {
 
 func (x *ConsoleInput) Reset() {
 	*x = ConsoleInput{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	mi := &file_internal_controller_record_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +492,7 @@ func (x *ConsoleInput) String() string {
 func (*ConsoleInput) ProtoMessage() {}
 
 func (x *ConsoleInput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[4]
+	mi := &file_internal_controller_record_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +505,7 @@ func (x *ConsoleInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsoleInput.ProtoReflect.Descriptor instead.
 func (*ConsoleInput) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConsoleInput) GetStartGrantNumber() uint32 {
@@ -402,7 +534,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[5]
+	mi := &file_internal_controller_record_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +546,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[5]
+	mi := &file_internal_controller_record_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +559,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -461,7 +593,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[6]
+	mi := &file_internal_controller_record_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +605,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[6]
+	mi := &file_internal_controller_record_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +618,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Controller) GetName() string {
@@ -548,7 +680,7 @@ type Feature struct {
 
 func (x *Feature) Reset() {
 	*x = Feature{}
-	mi := &file_internal_controller_record_record_proto_msgTypes[7]
+	mi := &file_internal_controller_record_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +692,7 @@ func (x *Feature) String() string {
 func (*Feature) ProtoMessage() {}
 
 func (x *Feature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_record_proto_msgTypes[7]
+	mi := &file_internal_controller_record_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +705,7 @@ func (x *Feature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feature.ProtoReflect.Descriptor instead.
 func (*Feature) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_record_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Feature) GetName() string {
@@ -587,7 +719,7 @@ var File_internal_controller_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\n" +
-	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xea\x01\n" +
+	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xa0\x02\n" +
 	"\n" +
 	"Leadership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -597,7 +729,8 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vorigin_hash\x18\x06 \x01(\aR\n" +
 	"originHash\x126\n" +
-	"\alineage\x18\a \x01(\v2\x1c.drainless.record.v1.LineageR\alineage\"\xfc\x01\n" +
+	"\alineage\x18\a \x01(\v2\x1c.drainless.record.v1.LineageR\alineage\x124\n" +
+	"\x16takes_position_reports\x18\b \x01(\bR\x14takesPositionReports\"\xab\x03\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"records_id\x18\x01 \x01(\x06R\trecordsId\x12#\n" +
@@ -607,11 +740,25 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\vterm_starts\x18\x04 \x03(\v2\x1e.drainless.record.v1.TermStartR\n" +
 	"termStarts\x12\x1b\n" +
 	"\tis_unused\x18\x05 \x01(\bR\bisUnused\x12.\n" +
-	"\x13needs_restore_marks\x18\x06 \x01(\bR\x11needsRestoreMarks\"@\n" +
+	"\x13needs_restore_marks\x18\x06 \x01(\bR\x11needsRestoreMarks\x12:\n" +
+	"\twitnesses\x18\a \x03(\v2\x1c.drainless.record.v1.WitnessR\twitnesses\x12\x18\n" +
+	"\adispute\x18\b \x01(\tR\adispute\x12+\n" +
+	"\x11confirmation_code\x18\t \x01(\tR\x10confirmationCode\x12*\n" +
+	"\x11is_new_generation\x18\n" +
+	" \x01(\bR\x0fisNewGeneration\"\xa4\x01\n" +
+	"\aWitness\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
+	"\x0efailure_domain\x18\x03 \x01(\tR\rfailureDomain\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\x04 \x01(\tR\tmachineId\x12\x1d\n" +
+	"\n" +
+	"is_joining\x18\x05 \x01(\bR\tisJoining\"P\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
-	"writeCount\"\xa4\x01\n" +
+	"writeCount\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"\xa4\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\x12$\n" +
@@ -651,26 +798,28 @@ func file_internal_controller_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_record_proto_rawDescData
 }
 
-var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_controller_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_controller_record_record_proto_goTypes = []any{
 	(*Leadership)(nil),   // 0: drainless.record.v1.Leadership
 	(*Lineage)(nil),      // 1: drainless.record.v1.Lineage
-	(*TermStart)(nil),    // 2: drainless.record.v1.TermStart
-	(*Request)(nil),      // 3: drainless.record.v1.Request
-	(*ConsoleInput)(nil), // 4: drainless.record.v1.ConsoleInput
-	(*Tombstone)(nil),    // 5: drainless.record.v1.Tombstone
-	(*Controller)(nil),   // 6: drainless.record.v1.Controller
-	(*Feature)(nil),      // 7: drainless.record.v1.Feature
+	(*Witness)(nil),      // 2: drainless.record.v1.Witness
+	(*TermStart)(nil),    // 3: drainless.record.v1.TermStart
+	(*Request)(nil),      // 4: drainless.record.v1.Request
+	(*ConsoleInput)(nil), // 5: drainless.record.v1.ConsoleInput
+	(*Tombstone)(nil),    // 6: drainless.record.v1.Tombstone
+	(*Controller)(nil),   // 7: drainless.record.v1.Controller
+	(*Feature)(nil),      // 8: drainless.record.v1.Feature
 }
 var file_internal_controller_record_record_proto_depIdxs = []int32{
 	1, // 0: drainless.record.v1.Leadership.lineage:type_name -> drainless.record.v1.Lineage
-	2, // 1: drainless.record.v1.Lineage.term_starts:type_name -> drainless.record.v1.TermStart
-	4, // 2: drainless.record.v1.Request.console_input:type_name -> drainless.record.v1.ConsoleInput
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: drainless.record.v1.Lineage.term_starts:type_name -> drainless.record.v1.TermStart
+	2, // 2: drainless.record.v1.Lineage.witnesses:type_name -> drainless.record.v1.Witness
+	5, // 3: drainless.record.v1.Request.console_input:type_name -> drainless.record.v1.ConsoleInput
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }
@@ -678,14 +827,14 @@ func file_internal_controller_record_record_proto_init() {
 	if File_internal_controller_record_record_proto != nil {
 		return
 	}
-	file_internal_controller_record_record_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_controller_record_record_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_record_proto_rawDesc), len(file_internal_controller_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,9 +35,11 @@ type Batch struct {
 	// With address: a random id of its process.
 	ProcessId uint64 `protobuf:"fixed64,14,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// With address: the features of its build.
-	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
+	// With address: the last Envelope.witnessed_position that its process has received from any leader.
+	FollowedPosition *nodepb.LogPosition `protobuf:"bytes,16,opt,name=followed_position,json=followedPosition,proto3" json:"followed_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -112,6 +114,13 @@ func (x *Batch) GetFeatures() []string {
 	return nil
 }
 
+func (x *Batch) GetFollowedPosition() *nodepb.LogPosition {
+	if x != nil {
+		return x.FollowedPosition
+	}
+	return nil
+}
+
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Numbers the node's stream within its gateway.
@@ -136,6 +145,8 @@ type Envelope struct {
 	//	*Envelope_GatewayHealth
 	//	*Envelope_PositionRefusal
 	//	*Envelope_AreRecordsConfirmed
+	//	*Envelope_PositionReport
+	//	*Envelope_WitnessedPosition
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -283,6 +294,24 @@ func (x *Envelope) GetAreRecordsConfirmed() bool {
 	return false
 }
 
+func (x *Envelope) GetPositionReport() *PositionReport {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_PositionReport); ok {
+			return x.PositionReport
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetWitnessedPosition() *nodepb.LogPosition {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_WitnessedPosition); ok {
+			return x.WitnessedPosition
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -318,6 +347,16 @@ type Envelope_AreRecordsConfirmed struct {
 	AreRecordsConfirmed bool `protobuf:"varint,11,opt,name=are_records_confirmed,json=areRecordsConfirmed,proto3,oneof"`
 }
 
+type Envelope_PositionReport struct {
+	// Has node. It precedes the Hello.
+	PositionReport *PositionReport `protobuf:"bytes,13,opt,name=position_report,json=positionReport,proto3,oneof"`
+}
+
+type Envelope_WitnessedPosition struct {
+	// From a leader whose records are open, without a session: what nodes may be told. It is empty until a witness has saved the term.
+	WitnessedPosition *nodepb.LogPosition `protobuf:"bytes,14,opt,name=witnessed_position,json=witnessedPosition,proto3,oneof"`
+}
+
 func (*Envelope_HostMessage) isEnvelope_Body() {}
 
 func (*Envelope_HostCommand) isEnvelope_Body() {}
@@ -331,6 +370,10 @@ func (*Envelope_GatewayHealth) isEnvelope_Body() {}
 func (*Envelope_PositionRefusal) isEnvelope_Body() {}
 
 func (*Envelope_AreRecordsConfirmed) isEnvelope_Body() {}
+
+func (*Envelope_PositionReport) isEnvelope_Body() {}
+
+func (*Envelope_WitnessedPosition) isEnvelope_Body() {}
 
 // PositionRefusal reports a node that has seen writes which the leader's records lack.
 type PositionRefusal struct {
@@ -394,6 +437,103 @@ func (x *PositionRefusal) GetCause() string {
 	return ""
 }
 
+// PositionReport is what a node remembers of the records. A gateway sends one for each store
+// node, and for each host that it refuses.
+type PositionReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IsStore  bool                   `protobuf:"varint,1,opt,name=is_store,json=isStore,proto3" json:"is_store,omitempty"`
+	Position *nodepb.LogPosition    `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The node has a replica or a VM.
+	HasData bool `protobuf:"varint,3,opt,name=has_data,json=hasData,proto3" json:"has_data,omitempty"`
+	// The node answers StoreCommand.position_to_save.
+	CanWitness bool `protobuf:"varint,4,opt,name=can_witness,json=canWitness,proto3" json:"can_witness,omitempty"`
+	// These three are from a store node's Hello.
+	Incarnation   uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	FailureDomain string `protobuf:"bytes,6,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	MachineId     string `protobuf:"bytes,7,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionReport) Reset() {
+	*x = PositionReport{}
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionReport) ProtoMessage() {}
+
+func (x *PositionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionReport.ProtoReflect.Descriptor instead.
+func (*PositionReport) Descriptor() ([]byte, []int) {
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PositionReport) GetIsStore() bool {
+	if x != nil {
+		return x.IsStore
+	}
+	return false
+}
+
+func (x *PositionReport) GetPosition() *nodepb.LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *PositionReport) GetHasData() bool {
+	if x != nil {
+		return x.HasData
+	}
+	return false
+}
+
+func (x *PositionReport) GetCanWitness() bool {
+	if x != nil {
+		return x.CanWitness
+	}
+	return false
+}
+
+func (x *PositionReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *PositionReport) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
+func (x *PositionReport) GetMachineId() string {
+	if x != nil {
+		return x.MachineId
+	}
+	return ""
+}
+
 // GatewayHealth is sent when it changes. A link starts as healthy.
 type GatewayHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -407,7 +547,7 @@ type GatewayHealth struct {
 
 func (x *GatewayHealth) Reset() {
 	*x = GatewayHealth{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +559,7 @@ func (x *GatewayHealth) String() string {
 func (*GatewayHealth) ProtoMessage() {}
 
 func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +572,7 @@ func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayHealth.ProtoReflect.Descriptor instead.
 func (*GatewayHealth) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GatewayHealth) GetIsBehind() bool {
@@ -457,7 +597,7 @@ type ReplaceMemberRequest struct {
 
 func (x *ReplaceMemberRequest) Reset() {
 	*x = ReplaceMemberRequest{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +609,7 @@ func (x *ReplaceMemberRequest) String() string {
 func (*ReplaceMemberRequest) ProtoMessage() {}
 
 func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +622,7 @@ func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{5}
 }
 
 type ReplaceMemberResponse struct {
@@ -493,7 +633,7 @@ type ReplaceMemberResponse struct {
 
 func (x *ReplaceMemberResponse) Reset() {
 	*x = ReplaceMemberResponse{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +645,7 @@ func (x *ReplaceMemberResponse) String() string {
 func (*ReplaceMemberResponse) ProtoMessage() {}
 
 func (x *ReplaceMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,14 +658,14 @@ func (x *ReplaceMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{6}
 }
 
 var File_internal_controller_relay_relay_proto protoreflect.FileDescriptor
 
 const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xda\x01\n" +
+	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xa2\x02\n" +
 	"\x05Batch\x12:\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1c.drainless.relay.v1.EnvelopeR\tenvelopes\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12,\n" +
@@ -533,7 +673,8 @@ const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\"\x90\x05\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12F\n" +
+	"\x11followed_position\x18\x10 \x01(\v2\x19.drainless.v1.LogPositionR\x10followedPosition\"\xab\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -548,12 +689,24 @@ const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\x0egateway_health\x18\t \x01(\v2!.drainless.relay.v1.GatewayHealthH\x00R\rgatewayHealth\x12P\n" +
 	"\x10position_refusal\x18\n" +
 	" \x01(\v2#.drainless.relay.v1.PositionRefusalH\x00R\x0fpositionRefusal\x124\n" +
-	"\x15are_records_confirmed\x18\v \x01(\bH\x00R\x13areRecordsConfirmedB\x06\n" +
+	"\x15are_records_confirmed\x18\v \x01(\bH\x00R\x13areRecordsConfirmed\x12M\n" +
+	"\x0fposition_report\x18\r \x01(\v2\".drainless.relay.v1.PositionReportH\x00R\x0epositionReport\x12J\n" +
+	"\x12witnessed_position\x18\x0e \x01(\v2\x19.drainless.v1.LogPositionH\x00R\x11witnessedPositionB\x06\n" +
 	"\x04body\"h\n" +
 	"\x0fPositionRefusal\x12\x19\n" +
 	"\bis_store\x18\x01 \x01(\bR\aisStore\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\\\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\x86\x02\n" +
+	"\x0ePositionReport\x12\x19\n" +
+	"\bis_store\x18\x01 \x01(\bR\aisStore\x125\n" +
+	"\bposition\x18\x02 \x01(\v2\x19.drainless.v1.LogPositionR\bposition\x12\x19\n" +
+	"\bhas_data\x18\x03 \x01(\bR\ahasData\x12\x1f\n" +
+	"\vcan_witness\x18\x04 \x01(\bR\n" +
+	"canWitness\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12%\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\a \x01(\tR\tmachineId\"\\\n" +
 	"\rGatewayHealth\x12\x1b\n" +
 	"\tis_behind\x18\x01 \x01(\bR\bisBehind\x12.\n" +
 	"\x13has_deferred_hellos\x18\x02 \x01(\bR\x11hasDeferredHellos\"\x16\n" +
@@ -575,38 +728,44 @@ func file_internal_controller_relay_relay_proto_rawDescGZIP() []byte {
 	return file_internal_controller_relay_relay_proto_rawDescData
 }
 
-var file_internal_controller_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_controller_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_controller_relay_relay_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: drainless.relay.v1.Batch
 	(*Envelope)(nil),              // 1: drainless.relay.v1.Envelope
 	(*PositionRefusal)(nil),       // 2: drainless.relay.v1.PositionRefusal
-	(*GatewayHealth)(nil),         // 3: drainless.relay.v1.GatewayHealth
-	(*ReplaceMemberRequest)(nil),  // 4: drainless.relay.v1.ReplaceMemberRequest
-	(*ReplaceMemberResponse)(nil), // 5: drainless.relay.v1.ReplaceMemberResponse
-	(*nodepb.Origin)(nil),         // 6: drainless.v1.Origin
-	(*nodepb.HostMessage)(nil),    // 7: drainless.v1.HostMessage
-	(*nodepb.HostCommand)(nil),    // 8: drainless.v1.HostCommand
-	(*nodepb.StoreMessage)(nil),   // 9: drainless.v1.StoreMessage
-	(*nodepb.StoreCommand)(nil),   // 10: drainless.v1.StoreCommand
+	(*PositionReport)(nil),        // 3: drainless.relay.v1.PositionReport
+	(*GatewayHealth)(nil),         // 4: drainless.relay.v1.GatewayHealth
+	(*ReplaceMemberRequest)(nil),  // 5: drainless.relay.v1.ReplaceMemberRequest
+	(*ReplaceMemberResponse)(nil), // 6: drainless.relay.v1.ReplaceMemberResponse
+	(*nodepb.Origin)(nil),         // 7: drainless.v1.Origin
+	(*nodepb.LogPosition)(nil),    // 8: drainless.v1.LogPosition
+	(*nodepb.HostMessage)(nil),    // 9: drainless.v1.HostMessage
+	(*nodepb.HostCommand)(nil),    // 10: drainless.v1.HostCommand
+	(*nodepb.StoreMessage)(nil),   // 11: drainless.v1.StoreMessage
+	(*nodepb.StoreCommand)(nil),   // 12: drainless.v1.StoreCommand
 }
 var file_internal_controller_relay_relay_proto_depIdxs = []int32{
 	1,  // 0: drainless.relay.v1.Batch.envelopes:type_name -> drainless.relay.v1.Envelope
-	6,  // 1: drainless.relay.v1.Batch.origin:type_name -> drainless.v1.Origin
-	7,  // 2: drainless.relay.v1.Envelope.host_message:type_name -> drainless.v1.HostMessage
-	8,  // 3: drainless.relay.v1.Envelope.host_command:type_name -> drainless.v1.HostCommand
-	9,  // 4: drainless.relay.v1.Envelope.store_message:type_name -> drainless.v1.StoreMessage
-	10, // 5: drainless.relay.v1.Envelope.store_command:type_name -> drainless.v1.StoreCommand
-	3,  // 6: drainless.relay.v1.Envelope.gateway_health:type_name -> drainless.relay.v1.GatewayHealth
-	2,  // 7: drainless.relay.v1.Envelope.position_refusal:type_name -> drainless.relay.v1.PositionRefusal
-	0,  // 8: drainless.relay.v1.RelayService.Relay:input_type -> drainless.relay.v1.Batch
-	4,  // 9: drainless.relay.v1.RelayService.ReplaceMember:input_type -> drainless.relay.v1.ReplaceMemberRequest
-	0,  // 10: drainless.relay.v1.RelayService.Relay:output_type -> drainless.relay.v1.Batch
-	5,  // 11: drainless.relay.v1.RelayService.ReplaceMember:output_type -> drainless.relay.v1.ReplaceMemberResponse
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 1: drainless.relay.v1.Batch.origin:type_name -> drainless.v1.Origin
+	8,  // 2: drainless.relay.v1.Batch.followed_position:type_name -> drainless.v1.LogPosition
+	9,  // 3: drainless.relay.v1.Envelope.host_message:type_name -> drainless.v1.HostMessage
+	10, // 4: drainless.relay.v1.Envelope.host_command:type_name -> drainless.v1.HostCommand
+	11, // 5: drainless.relay.v1.Envelope.store_message:type_name -> drainless.v1.StoreMessage
+	12, // 6: drainless.relay.v1.Envelope.store_command:type_name -> drainless.v1.StoreCommand
+	4,  // 7: drainless.relay.v1.Envelope.gateway_health:type_name -> drainless.relay.v1.GatewayHealth
+	2,  // 8: drainless.relay.v1.Envelope.position_refusal:type_name -> drainless.relay.v1.PositionRefusal
+	3,  // 9: drainless.relay.v1.Envelope.position_report:type_name -> drainless.relay.v1.PositionReport
+	8,  // 10: drainless.relay.v1.Envelope.witnessed_position:type_name -> drainless.v1.LogPosition
+	8,  // 11: drainless.relay.v1.PositionReport.position:type_name -> drainless.v1.LogPosition
+	0,  // 12: drainless.relay.v1.RelayService.Relay:input_type -> drainless.relay.v1.Batch
+	5,  // 13: drainless.relay.v1.RelayService.ReplaceMember:input_type -> drainless.relay.v1.ReplaceMemberRequest
+	0,  // 14: drainless.relay.v1.RelayService.Relay:output_type -> drainless.relay.v1.Batch
+	6,  // 15: drainless.relay.v1.RelayService.ReplaceMember:output_type -> drainless.relay.v1.ReplaceMemberResponse
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_relay_relay_proto_init() }
@@ -622,6 +781,8 @@ func file_internal_controller_relay_relay_proto_init() {
 		(*Envelope_GatewayHealth)(nil),
 		(*Envelope_PositionRefusal)(nil),
 		(*Envelope_AreRecordsConfirmed)(nil),
+		(*Envelope_PositionReport)(nil),
+		(*Envelope_WitnessedPosition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -629,7 +790,7 @@ func file_internal_controller_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_relay_relay_proto_rawDesc), len(file_internal_controller_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

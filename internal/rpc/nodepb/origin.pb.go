@@ -114,16 +114,20 @@ func (x *Origin) GetPidNamespace() uint64 {
 	return 0
 }
 
-// LogPosition is a state of the controllers' records, with the entry of their embedded etcd's log.
+// LogPosition is a state of the controllers' records.
 type LogPosition struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The term of the controllers' leader at that time. It orders the logs before and after a restore.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EntryTerm  uint64                 `protobuf:"varint,2,opt,name=entry_term,json=entryTerm,proto3" json:"entry_term,omitempty"`
+	EntryIndex uint64                 `protobuf:"varint,3,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	// The term of the controllers' leader at that time. It orders the generations.
 	LeaderTerm uint64 `protobuf:"varint,1,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	EntryTerm  uint64 `protobuf:"varint,2,opt,name=entry_term,json=entryTerm,proto3" json:"entry_term,omitempty"`
-	EntryIndex uint64 `protobuf:"varint,3,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
-	// From the lineage in the leader key, or zero. An external etcd has only leader_term and records_id.
-	RecordsId     uint64 `protobuf:"fixed64,4,opt,name=records_id,json=recordsId,proto3" json:"records_id,omitempty"`
-	WriteCount    uint64 `protobuf:"varint,5,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// The generation of the records, or zero.
+	RecordsId  uint64 `protobuf:"fixed64,4,opt,name=records_id,json=recordsId,proto3" json:"records_id,omitempty"`
+	WriteCount uint64 `protobuf:"varint,5,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// The random id of that term. A leader of release e5a5bb6 has none.
+	TermId uint64 `protobuf:"fixed64,6,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	// The records have never had a disk or a VM, so the node may follow any others.
+	IsUnused      bool `protobuf:"varint,7,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,13 +162,6 @@ func (*LogPosition) Descriptor() ([]byte, []int) {
 	return file_internal_rpc_nodepb_origin_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *LogPosition) GetLeaderTerm() uint64 {
-	if x != nil {
-		return x.LeaderTerm
-	}
-	return 0
-}
-
 func (x *LogPosition) GetEntryTerm() uint64 {
 	if x != nil {
 		return x.EntryTerm
@@ -175,6 +172,13 @@ func (x *LogPosition) GetEntryTerm() uint64 {
 func (x *LogPosition) GetEntryIndex() uint64 {
 	if x != nil {
 		return x.EntryIndex
+	}
+	return 0
+}
+
+func (x *LogPosition) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
 	}
 	return 0
 }
@@ -193,6 +197,20 @@ func (x *LogPosition) GetWriteCount() uint64 {
 	return 0
 }
 
+func (x *LogPosition) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIsUnused() bool {
+	if x != nil {
+		return x.IsUnused
+	}
+	return false
+}
+
 var File_internal_rpc_nodepb_origin_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
@@ -205,18 +223,20 @@ const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\tR\tdirectory\x12!\n" +
 	"\fdirectory_id\x18\x04 \x01(\tR\vdirectoryId\x12$\n" +
 	"\x0ekernel_boot_id\x18\x05 \x01(\tR\fkernelBootId\x12#\n" +
-	"\rpid_namespace\x18\x06 \x01(\x04R\fpidNamespace\"\xae\x01\n" +
-	"\vLogPosition\x12\x1f\n" +
-	"\vleader_term\x18\x01 \x01(\x04R\n" +
-	"leaderTerm\x12\x1d\n" +
+	"\rpid_namespace\x18\x06 \x01(\x04R\fpidNamespace\"\xe4\x01\n" +
+	"\vLogPosition\x12\x1d\n" +
 	"\n" +
 	"entry_term\x18\x02 \x01(\x04R\tentryTerm\x12\x1f\n" +
 	"\ventry_index\x18\x03 \x01(\x04R\n" +
-	"entryIndex\x12\x1d\n" +
+	"entryIndex\x12\x1f\n" +
+	"\vleader_term\x18\x01 \x01(\x04R\n" +
+	"leaderTerm\x12\x1d\n" +
 	"\n" +
 	"records_id\x18\x04 \x01(\x06R\trecordsId\x12\x1f\n" +
 	"\vwrite_count\x18\x05 \x01(\x04R\n" +
-	"writeCountB\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
+	"writeCount\x12\x17\n" +
+	"\aterm_id\x18\x06 \x01(\x06R\x06termId\x12\x1b\n" +
+	"\tis_unused\x18\a \x01(\bR\bisUnusedB\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
 var (
 	file_internal_rpc_nodepb_origin_proto_rawDescOnce sync.Once

@@ -30,6 +30,7 @@ type StoreMessage struct {
 	//
 	//	*StoreMessage_Hello
 	//	*StoreMessage_Heartbeat
+	//	*StoreMessage_SavedPosition
 	Body          isStoreMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -90,6 +91,15 @@ func (x *StoreMessage) GetHeartbeat() *StoreHeartbeat {
 	return nil
 }
 
+func (x *StoreMessage) GetSavedPosition() *LogPosition {
+	if x != nil {
+		if x, ok := x.Body.(*StoreMessage_SavedPosition); ok {
+			return x.SavedPosition
+		}
+	}
+	return nil
+}
+
 type isStoreMessage_Body interface {
 	isStoreMessage_Body()
 }
@@ -102,9 +112,16 @@ type StoreMessage_Heartbeat struct {
 	Heartbeat *StoreHeartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3,oneof"`
 }
 
+type StoreMessage_SavedPosition struct {
+	// Answers StoreCommand.position_to_save once that position, or this later one, is durable.
+	SavedPosition *LogPosition `protobuf:"bytes,51,opt,name=saved_position,json=savedPosition,proto3,oneof"`
+}
+
 func (*StoreMessage_Hello) isStoreMessage_Body() {}
 
 func (*StoreMessage_Heartbeat) isStoreMessage_Body() {}
+
+func (*StoreMessage_SavedPosition) isStoreMessage_Body() {}
 
 // StorePosition only grows within one incarnation. A node that reports less
 // than others remember of it was rolled back.
@@ -928,8 +945,10 @@ type StoreCommand struct {
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	// Only in the answer to a heartbeat, and only for a node that has sent one with its stream.
 	CommittedPosition *LogPosition `protobuf:"bytes,50,opt,name=committed_position,json=committedPosition,proto3" json:"committed_position,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only for a node whose stream has offered that, and without a body.
+	PositionToSave *LogPosition `protobuf:"bytes,51,opt,name=position_to_save,json=positionToSave,proto3" json:"position_to_save,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreCommand) Reset() {
@@ -1051,6 +1070,13 @@ func (x *StoreCommand) GetTerm() uint64 {
 func (x *StoreCommand) GetCommittedPosition() *LogPosition {
 	if x != nil {
 		return x.CommittedPosition
+	}
+	return nil
+}
+
+func (x *StoreCommand) GetPositionToSave() *LogPosition {
+	if x != nil {
+		return x.PositionToSave
 	}
 	return nil
 }
@@ -1942,10 +1968,11 @@ var File_internal_rpc_nodepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/rpc/nodepb/store.proto\x12\fdrainless.v1\x1a internal/rpc/nodepb/origin.proto\"\x86\x01\n" +
+	"\x1finternal/rpc/nodepb/store.proto\x12\fdrainless.v1\x1a internal/rpc/nodepb/origin.proto\"\xca\x01\n" +
 	"\fStoreMessage\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.drainless.v1.StoreHelloH\x00R\x05hello\x12<\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x1c.drainless.v1.StoreHeartbeatH\x00R\theartbeatB\x06\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x1c.drainless.v1.StoreHeartbeatH\x00R\theartbeat\x12B\n" +
+	"\x0esaved_position\x183 \x01(\v2\x19.drainless.v1.LogPositionH\x00R\rsavedPositionB\x06\n" +
 	"\x04body\"\x8c\x01\n" +
 	"\rStorePosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2032,7 +2059,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xe8\x04\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xad\x05\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -2043,7 +2070,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribe\x12Z\n" +
 	"\x16search_former_replicas\x18\f \x01(\v2\".drainless.v1.SearchFormerReplicasH\x00R\x14searchFormerReplicas\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
-	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPositionB\x06\n" +
+	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12C\n" +
+	"\x10position_to_save\x183 \x01(\v2\x19.drainless.v1.LogPositionR\x0epositionToSaveB\x06\n" +
 	"\x04body\"\x94\x02\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
@@ -2139,44 +2167,46 @@ var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*OwnerRelease)(nil),         // 20: drainless.v1.OwnerRelease
 	(*WitnessedPosition)(nil),    // 21: drainless.v1.WitnessedPosition
 	(*DescribeSegments)(nil),     // 22: drainless.v1.DescribeSegments
-	(*Origin)(nil),               // 23: drainless.v1.Origin
-	(*LogPosition)(nil),          // 24: drainless.v1.LogPosition
+	(*LogPosition)(nil),          // 23: drainless.v1.LogPosition
+	(*Origin)(nil),               // 24: drainless.v1.Origin
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
 	4,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
-	1,  // 2: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
-	1,  // 3: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
-	5,  // 4: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
-	3,  // 5: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	23, // 6: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
-	1,  // 7: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	5,  // 8: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
-	6,  // 9: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
-	7,  // 10: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
-	9,  // 11: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	14, // 12: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	15, // 13: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	16, // 14: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	17, // 15: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	19, // 16: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	22, // 17: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	11, // 18: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
-	24, // 19: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
-	10, // 20: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
-	12, // 21: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	13, // 22: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	18, // 23: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	20, // 24: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	21, // 25: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	21, // 26: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	0,  // 27: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	8,  // 28: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	28, // [28:29] is the sub-list for method output_type
-	27, // [27:28] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
+	1,  // 3: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
+	1,  // 4: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
+	5,  // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
+	3,  // 6: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
+	24, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	1,  // 8: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
+	5,  // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
+	6,  // 10: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
+	7,  // 11: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
+	9,  // 12: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	14, // 13: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	15, // 14: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	16, // 15: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	17, // 16: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	19, // 17: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	22, // 18: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	11, // 19: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	23, // 20: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	23, // 21: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
+	10, // 22: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	12, // 23: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	13, // 24: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	18, // 25: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	20, // 26: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	21, // 27: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	21, // 28: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	0,  // 29: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	8,  // 30: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	30, // [30:31] is the sub-list for method output_type
+	29, // [29:30] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -2188,6 +2218,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 	file_internal_rpc_nodepb_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*StoreMessage_Hello)(nil),
 		(*StoreMessage_Heartbeat)(nil),
+		(*StoreMessage_SavedPosition)(nil),
 	}
 	file_internal_rpc_nodepb_store_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_rpc_nodepb_store_proto_msgTypes[8].OneofWrappers = []any{
