@@ -122,10 +122,12 @@ type Announcer interface {
 // method returns at the latest when the process has been destroyed, and one
 // without a context waits for it only if its comment says so.
 type Instance interface {
-	// Describe returns what a destination needs to launch the same machine.
-	Describe() []byte
-	// NeedsDescription reports whether a destination that ignores Describe would launch another machine.
-	NeedsDescription() bool
+	Process
+	Migrator
+}
+
+// Process decides when a guest runs and observes its end, whoever moves its memory.
+type Process interface {
 	// Resume starts the queues and the vCPUs, and returns once the guest has
 	// taken a step. It is idempotent, and is ordered after an earlier pause even
 	// if that was cancelled. It returns ErrNeverRan only with proof.
@@ -139,6 +141,25 @@ type Instance interface {
 	// its threads do bounded work per wake-up.
 	RaisePriority() (lower func())
 
+	// ControlGuest sends a command and returns the guest's status. Every
+	// action, also the unspecified one, needs an answer from the process.
+	ControlGuest(ctx context.Context, request *nodepb.ControlCopy) (*apiv1.GuestStatus, error)
+	// Shutdown asks the guest to finish its pending requests and power off.
+	Shutdown(ctx context.Context) error
+	// Exited is closed when the guest can never run again.
+	Exited() <-chan struct{}
+	// GetExitCause returns what is known about the end, once Exited is closed.
+	GetExitCause() (state apiv1.GuestState, cause error)
+	// Close releases the agent's resources and leaves the process as it is.
+	Close() error
+}
+
+// Migrator moves a guest's memory and device state through the agents' link.
+type Migrator interface {
+	// Describe returns what a destination needs to launch the same machine.
+	Describe() []byte
+	// NeedsDescription reports whether a destination that ignores Describe would launch another machine.
+	NeedsDescription() bool
 	// Migrate copies the guest to stream until the rest fits the pause, pauses it
 	// and sends the rest. The driver chooses its rounds and any throttling.
 	Migrate(ctx context.Context, stream Stream, options MigrationOptions) error
@@ -156,16 +177,4 @@ type Instance interface {
 	// FinishIncoming returns once all chunks are applied and Resume can succeed,
 	// also from a later agent.
 	FinishIncoming(ctx context.Context) error
-
-	// ControlGuest sends a command and returns the guest's status. Every
-	// action, also the unspecified one, needs an answer from the process.
-	ControlGuest(ctx context.Context, request *nodepb.ControlCopy) (*apiv1.GuestStatus, error)
-	// Shutdown asks the guest to finish its pending requests and power off.
-	Shutdown(ctx context.Context) error
-	// Exited is closed when the guest can never run again.
-	Exited() <-chan struct{}
-	// GetExitCause returns what is known about the end, once Exited is closed.
-	GetExitCause() (state apiv1.GuestState, cause error)
-	// Close releases the agent's resources and leaves the process as it is.
-	Close() error
 }
