@@ -345,6 +345,9 @@ func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool
 		count, err := o.stream.Read(o.getReadBuffer())
 		stop()
 		switch {
+		case o.decided.Err() != nil:
+			// discardStream now reads the same FIFO, so the destination would get a stream with gaps.
+			err = errors.New("the outgoing migration has ended")
 		case err == nil:
 			o.recordRead(o.buffer[:count])
 			err = o.repairer.relayBytes(ctx, o.buffer[:count])

@@ -56,3 +56,23 @@ func TestStoppingAgentLeavesAPausedMigration(t *testing.T) {
 	require.NoError(t, o.guard.stop(errGuardStopped))
 	require.Equal(t, []string{"getfd", "migrate"}, q.getChanges())
 }
+
+func TestAbortedPrecopyRelaysNoMoreBytes(t *testing.T) {
+	o, _, remote := startSecondRound(t)
+	relayedChunkCount := 0
+	o.sink = func(...[]byte) error {
+		relayedChunkCount++
+		return nil
+	}
+	go o.instance.precopies.AbortAll()
+	// A write above the FIFO's capacity returns only once discardStream reads.
+	_, err := remote.Write(make([]byte, 2*streamBufferBytes))
+	require.NoError(t, err)
+	go func() {
+		defer remote.Close()
+		_, _ = remote.Write(make([]byte, 256*streamBufferBytes))
+	}()
+	_, err = o.relayUntil(t.Context(), func(uint64) bool { return relayedChunkCount > 0 })
+	require.Zero(t, relayedChunkCount, "relayUntil returned %v", err)
+	require.ErrorIs(t, o.guard.stop(errGuardStopped), errAgentStopping)
+}
