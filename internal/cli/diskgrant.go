@@ -34,9 +34,7 @@ func useDisk(command *cobra.Command, client *apiclient.Client, name string, sour
 	if grant.Disk.IsIncomplete && source == nil {
 		command.PrintErrf("The import of disk %s has not completed, so it has only a part of its image.\n", name)
 	}
-	if grant.GrantNumber != 0 { // A leader of release 58714f6 tracks no copies.
-		go renewDiskGrant(ctx, client, grant, fail)
-	}
+	go renewDiskGrant(ctx, client, grant, fail)
 	storePool := pool.New(pool.Config{
 		Transport: client.GetTransport(), Verifier: client.GetTransport().GrantVerifier(), Logger: slog.New(slog.DiscardHandler),
 	})

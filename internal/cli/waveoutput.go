@@ -30,9 +30,6 @@ func describeWave(wave *apiv1.Wave) string {
 }
 
 func describeStage(stage *apiv1.WaveStage) string {
-	if stage == nil {
-		return "none, since the leader has an earlier release"
-	}
 	description := fmt.Sprintf("%d, with %s", stage.Number, english.Plural(int(stage.HostCount), "host", ""))
 	if stage.IsFinal {
 		description += ", final"

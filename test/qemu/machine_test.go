@@ -11,8 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/testing/cluster"
-	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/fault"
 )
 
@@ -134,38 +132,4 @@ func TestOlderQEMURefusesANewerMachine(t *testing.T) {
 	v.requireRefusalByQEMU("7.2", "", "cannot run on 7.2")
 	v.requireRefusalByQEMU("11.1", `"$@" -machine pc-q35-2.4 #`, "unsupported machine type")
 	v.migrateToQEMU("10.0", "")
-}
-
-func TestGuestBootedByTheReleaseMovesWhereItsDisksAreSupported(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = clustertest.BuildRelease(t) })
-	c.setQEMU("default", "7.2", "")
-	c.binary = clustertest.BuildRelease(t).Binary
-	v := c.createLinuxVM(1, "")
-	v.waitForBootCount(1)
-	v.run("workload start-fio 1 4")
-	c.binary = clustertest.Build(t)
-	upgradeNode := func(node *cluster.Node) {
-		require.NoError(t, node.Restart(c.getContext(), cluster.Program{Binary: c.binary}))
-		require.NoError(t, c.WaitUntilReady(c.getContext()))
-	}
-	for _, node := range c.Nodes {
-		if node.Name != "host-0" {
-			upgradeNode(node)
-		}
-	}
-	// The release describes no machine, so only QEMU's load finds this difference.
-	c.setQEMU("host-1", "11.1", createLargerFirmware(t, c.directory))
-	for range selectSize(3, 40) {
-		require.Contains(t, v.waitForMigration(v.startMigration(heldPauseOptions)).Reason, "Size mismatch: pc.bios")
-	}
-	upgradeNode(c.GetNode("host-0"))
-	require.Equal(t, "Nehalem", v.getMachine().CpuModel)
-	v.requireRefusalByQEMU("11.1", "", "VIRTIO_BLK_F_SIZE_MAX")
-	v.migrateToQEMU("10.0", "")
-	v.requireRefusalByQEMU("11.1", "", "VIRTIO_BLK_F_SIZE_MAX")
-	require.Positive(t, v.stopFio())
-	c.runCommand("vm", "stop", v.name, "--timeout="+waitTimeout.String())
-	v.startCold("host-1")
-	v.migrateToQEMU("11.1", "")
 }

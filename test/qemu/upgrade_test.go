@@ -20,7 +20,6 @@ import (
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/history/check"
-	"drainless/internal/testing/knownissue"
 )
 
 var standinNames = []string{"standin-0", "standin-1"}
@@ -58,8 +57,6 @@ func runRollingUpgrade(t *testing.T, steps []string) {
 	}
 	linux.waitForBootCount(1)
 	linux.startFio(4)
-
-	isUpgraded := map[string]bool{}
 	applyStep := func(step string) {
 		t.Log(step)
 		name, isWipe := strings.CutPrefix(step, "wipe:")
@@ -67,10 +64,9 @@ func runRollingUpgrade(t *testing.T, steps []string) {
 			c.wipeStore(node)
 		} else {
 			require.NoError(t, node.Restart(c.getContext(), current))
-			isUpgraded[name] = true
 		}
 		c.waitUntilHealthy()
-		c.migrateBothWays(linux, isUpgraded)
+		c.migrateBothWays(linux)
 	}
 	for _, step := range steps {
 		applyStep(step)
@@ -130,41 +126,14 @@ func (c *testCluster) waitUntilHealthy() {
 }
 
 // migrateBothWays moves every VM to the other host and back.
-func (c *testCluster) migrateBothWays(linux *testVM, isUpgraded map[string]bool) {
+func (c *testCluster) migrateBothWays(linux *testVM) {
 	c.t.Helper()
 	for _, name := range append([]string{linux.name}, standinNames...) {
 		for range 2 {
-			if name == linux.name && *accelerator == "tcg" && !isUpgraded[linux.getVM().Host] {
-				linux.migrateWithPauseInFirstRound()
-			} else {
-				c.runCommand("vm", "migrate", name, "--max-pause=30s")
-			}
+			c.runCommand("vm", "migrate", name, "--max-pause=30s")
 		}
 	}
 	linux.waitForPendingRequests(1)
-}
-
-// migrateWithPauseInFirstRound moves a TCG guest from an agent that does not repair QEMU's stream.
-// QEMU can lose a store at each sync of its dirty bitmap after the first, unless the vCPUs are
-// stopped. So the guest runs with dirty logging for a part of the first round, which the bandwidth
-// limit stretches to a minute. The agent takes the STOP event for QEMU's own, and lifts that limit.
-func (v *testVM) migrateWithPauseInFirstRound() {
-	v.t.Helper()
-	m, err := dialMonitor(v.getDirectory())
-	require.NoError(v.t, err)
-	defer m.socket.Close()
-	var output string
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		output, err = v.tryCommand("vm", "migrate", v.name, "--max-pause=30s", "--bandwidth=1MiB")
-		result <- err
-	}()
-	waitUntil(v.t, "the first round is in progress", func() bool { return len(result) > 0 || m.isInPrecopy(v.t) })
-	stopErr := m.execute("stop", "{}", nil)
-	err = <-result
-	require.NoError(v.t, err, output)
-	require.NoError(v.t, stopErr)
 }
 
 // finishStandins makes each stand-in guest read every written block back.
@@ -178,27 +147,6 @@ func (c *testCluster) finishStandins() {
 			return status.Phase == apiv1.GuestPhase_GUEST_PHASE_FINISHED && status.CompletedCount == status.SubmittedCount
 		})
 	}
-}
-
-func TestGuestWithAPanicDeviceIsRefusedByTheReleaseBeforeItsPause(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = clustertest.BuildRelease(t) })
-	current := cluster.Program{Binary: clustertest.Build(t)}
-	for _, node := range c.Nodes {
-		if node.Name != "host-1" {
-			require.NoError(t, node.Restart(c.getContext(), current))
-			require.NoError(t, c.WaitUntilReady(c.getContext()))
-		}
-	}
-	v := c.createLinuxVM(1, "")
-	v.waitForBootCount(1)
-	require.Equal(t, "host-0", v.getVM().Host)
-	v.requireRefusalByQEMU("7.2", "", "has release 58714f6")
-
-	require.NoError(t, c.GetNode("host-1").Restart(c.getContext(), current))
-	require.NoError(t, c.WaitUntilReady(c.getContext()))
-	c.runCommand("vm", "migrate", v.name, "--max-pause=30s")
-	require.True(t, v.getMachine().HasPanicDevice)
 }
 
 // checkUntrackedWriteMoves migrates the running guest of createMemoryVM. After the first round it changes
@@ -226,10 +174,9 @@ func (v *testVM) checkUntrackedWriteMoves(value byte) error {
 	return nil
 }
 
-// This is the case that migrateWithPauseInFirstRound avoids.
 func TestUntrackedWriteOfATCGGuestMovesDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = clustertest.BuildSecondRelease(t) })
+	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = clustertest.BuildRelease(t) })
 	v := c.createMemoryVM()
 	for _, node := range c.Nodes {
 		if node.Name != "host-1" {
@@ -238,5 +185,5 @@ func TestUntrackedWriteOfATCGGuestMovesDuringAnUpgrade(t *testing.T) {
 		}
 	}
 	require.NoError(t, v.checkUntrackedWriteMoves(1))
-	knownissue.ExpectFailure(t, "old-source-misses-tcg-writes", v.checkUntrackedWriteMoves(2))
+	require.NoError(t, v.checkUntrackedWriteMoves(2))
 }

@@ -21,23 +21,23 @@ func (c *mixedCluster) restoreControllers(backupPath string) {
 	for _, node := range controllers {
 		node.Kill()
 		etcdDirectory := filepath.Join(node.DataDirectory, "etcd")
-		require.NoError(c.t, os.Rename(etcdDirectory, etcdDirectory+".old"))
+		require.NoError(c.T, os.Rename(etcdDirectory, etcdDirectory+".old"))
 	}
 	program := cluster.Program{Binary: c.current.Binary, Environment: []string{"DRAINLESS_CONTROLLER_RESTORE_FROM=" + backupPath}}
 	results := make(chan error)
 	for _, node := range controllers {
-		go func() { results <- node.Restart(c.t.Context(), program) }()
+		go func() { results <- node.Restart(c.T.Context(), program) }()
 	}
 	for range controllers {
-		require.NoError(c.t, <-results)
+		require.NoError(c.T, <-results)
 	}
-	require.NoError(c.t, c.WaitUntilReady(c.t.Context()))
+	require.NoError(c.T, c.WaitUntilReady(c.T.Context()))
 }
 
 func (c *mixedCluster) waitForOutput(expected string, arguments ...string) {
-	c.t.Helper()
-	clustertest.WaitUntil(c.t, strings.Join(arguments, " ")+" prints "+expected, func() bool {
-		output, err := c.tryCommand(c.current, arguments...)
+	c.T.Helper()
+	clustertest.WaitUntil(c.T, strings.Join(arguments, " ")+" prints "+expected, func() bool {
+		output, err := c.TryCommand(arguments...)
 		return err == nil && strings.Contains(output, expected)
 	})
 }
@@ -45,42 +45,42 @@ func (c *mixedCluster) waitForOutput(expected string, arguments ...string) {
 func TestBackupOfEachReleaseIsRestored(t *testing.T) {
 	buildCurrent := func(t testing.TB) cluster.Program { return cluster.Program{Binary: clustertest.Build(t)} }
 	for name, buildRelease := range map[string]func(testing.TB) cluster.Program{
-		"58714f6": clustertest.BuildRelease, "1396873": clustertest.BuildSecondRelease, "current": buildCurrent,
+		clustertest.ReleaseCommit: clustertest.BuildRelease, "current": buildCurrent,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startMixedCluster(t, buildRelease(t))
-			createVM := func(program cluster.Program, vmName string) {
-				c.runCommand(program, "vm", "create", vmName, "--host=host-0", "--vmm=standin", "--memory=16MiB", "--disk-size=16MiB", "--iops=100")
+			createVM := func(vmName string) {
+				c.RunCommand("vm", "create", vmName, "--host=host-0", "--vmm=standin", "--memory=16MiB", "--disk-size=16MiB", "--iops=100")
 			}
-			imagePath, image := c.createImage()
-			c.runCommand(c.release, "disk", "import", "detached", imagePath)
+			imagePath, image := c.CreateImage(4)
+			c.useReleaseCLI(func() { c.RunCommand("disk", "import", "detached", imagePath) })
 			for _, vmName := range []string{"moved", "deleted"} {
-				createVM(c.release, vmName)
+				c.useReleaseCLI(func() { createVM(vmName) })
 			}
 			backupPath := filepath.Join(t.TempDir(), "controllers.backup")
-			c.runCommand(c.release, "controller", "backup", backupPath)
+			c.useReleaseCLI(func() { c.RunCommand("controller", "backup", backupPath) })
 
 			for _, node := range c.Nodes {
 				c.upgradeNode(node.Name)
 			}
 			c.waitForFeatures()
-			c.runCommand(c.current, "vm", "migrate", "moved", "--to=host-1", "--max-pause=30s")
-			c.runCommand(c.current, "vm", "delete", "deleted", "--force", "--delete-disks")
-			createVM(c.current, "created")
+			c.RunCommand("vm", "migrate", "moved", "--to=host-1", "--max-pause=30s")
+			c.RunCommand("vm", "delete", "deleted", "--force", "--delete-disks")
+			createVM("created")
 			c.waitUntilHealthy()
 
 			c.restoreControllers(backupPath)
 			c.waitForOutput("moved", "vm", "list", "--state=running", "--host=host-1")
 			c.waitForOutput("created", "vm", "list", "--state=running")
 			c.waitForOutput("was deleted", "disk", "list")
-			c.runCommand(c.current, "vm", "delete", "deleted", "--force", "--delete-disks")
+			c.RunCommand("vm", "delete", "deleted", "--force", "--delete-disks")
 			c.waitUntilHealthy()
 			c.waitForFeatures()
-			c.requireContents(c.current, "detached", image)
+			c.RequireContents("detached", image)
 			for _, vmName := range []string{"moved", "created"} {
-				c.runCommand(c.current, "vm", "migrate", vmName, "--max-pause=30s")
-				c.waitForProgress(vmName)
+				c.RunCommand("vm", "migrate", vmName, "--max-pause=30s")
+				c.WaitForRequests(vmName, 20)
 			}
 		})
 	}

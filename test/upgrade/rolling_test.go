@@ -9,9 +9,9 @@ import (
 	"drainless/internal/testing/cluster/clustertest"
 )
 
-// TestRollingUpgradeFromTheSecondRelease replaces one daemon of release 1396873 at a time under load.
+// TestRollingUpgradeFromTheRelease replaces one daemon of the release at a time under load.
 // After each step it migrates one guest, stops and starts another, and reads a detached disk.
-func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
+func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	// "lead:" fails over to a controller of that release. "wipe:" empties a store node and waits for its rebuild.
 	for name, steps := range map[string]string{
 		"controllers first": "controller-0 controller-1 lead:new lead:old controller-2 wipe:store-2 store-0 wipe:store-0 wipe:store-1 store-1 store-2 host-0 host-1",
@@ -25,25 +25,27 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 }
 
 func runRollingUpgrade(t *testing.T, steps []string) {
-	c := startMixedCluster(t, clustertest.BuildSecondRelease(t))
-	imagePath, image := c.createImage()
-	c.runCommand(c.release, "disk", "import", "detached", imagePath)
+	c := startMixedCluster(t, clustertest.BuildRelease(t))
+	imagePath, image := c.CreateImage(4)
+	c.useReleaseCLI(func() { c.RunCommand("disk", "import", "detached", imagePath) })
 	vmNames := []string{"migrated", "restarted"}
 	for _, name := range vmNames {
-		c.runCommand(c.release, "vm", "create", name, "--vmm=standin", "--memory=16MiB", "--disk-size=16MiB", "--iops=300")
+		c.useReleaseCLI(func() {
+			c.RunCommand("vm", "create", name, "--vmm=standin", "--memory=16MiB", "--disk-size=16MiB", "--iops=300")
+		})
 	}
 	checkVMsAndDisk := func() {
 		for range 2 {
-			c.runCommand(c.current, "vm", "migrate", "migrated", "--max-pause=30s")
+			c.RunCommand("vm", "migrate", "migrated", "--max-pause=30s")
 		}
 		// The VM stays stopped across the next step, so the release that starts it may not be the one that stopped it.
-		c.runCommand(c.current, "vm", "start", "restarted")
+		c.RunCommand("vm", "start", "restarted")
 		for _, name := range vmNames {
-			c.waitForProgress(name)
+			c.WaitForRequests(name, 20)
 		}
-		c.runCommand(c.current, "vm", "stop", "restarted")
-		c.requireContents(c.release, "detached", image)
-		c.requireContents(c.current, "detached", image)
+		c.RunCommand("vm", "stop", "restarted")
+		c.useReleaseCLI(func() { c.RequireContents("detached", image) })
+		c.RequireContents("detached", image)
 	}
 	checkVMsAndDisk()
 	for _, step := range steps {
@@ -61,6 +63,6 @@ func runRollingUpgrade(t *testing.T, steps []string) {
 	c.waitForFeatures()
 	c.wipeStore("store-1")
 	checkVMsAndDisk()
-	c.runCommand(c.current, "vm", "start", "restarted")
-	c.finishAndCheck(vmNames...)
+	c.RunCommand("vm", "start", "restarted")
+	c.FinishAndCheck(vmNames...)
 }

@@ -179,7 +179,6 @@ func TestPauseAcrossAnAgentCrashHaltsTheWave(t *testing.T) {
 func TestWaveOfTheReleaseContinuesAfterAnUpgrade(t *testing.T) {
 	c := startConfiguredCluster(t, cluster.Config{Size: cluster.Size{HostCount: 4, StoreCount: 3, ControllerCount: 1}, InitialProgram: clustertest.BuildRelease(t)})
 	c.fillHosts(4, 1)
-	require.Contains(t, c.startWave(4, "").waitForExit(1), "upgrade the controllers first")
 	c.OperatorBinary = clustertest.BuildRelease(t).Binary
 	wave := c.startCommand("wave start --hook ./hook --health-period 100ms %s %s", tolerantFlags, c.writeHostList(4))
 	c.OperatorBinary = ""

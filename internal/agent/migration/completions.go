@@ -9,12 +9,8 @@ import (
 	"drainless/internal/handoff"
 )
 
-const (
-	// completionsVersion is the first protocol version with frameCompletions.
-	completionsVersion = 2
-	// maxUrgentCompletionBytes is the largest frameCompletions that does not yield to other VMs' pauses.
-	maxUrgentCompletionBytes = 128 << 10
-)
+// maxUrgentCompletionBytes is the largest frameCompletions that does not yield to other VMs' pauses.
+const maxUrgentCompletionBytes = 128 << 10
 
 // ForwardCompletions is the work that sends the outcomes of the carried requests. It
 // follows the end of the attempt, so nothing of it stands ahead of State or Commit.
@@ -24,18 +20,18 @@ func (t *Transfer) ForwardCompletions(ctx context.Context) error {
 	t.mutex.Unlock()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if forwarder == nil || !t.link.BeginCompletions(cancel) {
+	if forwarder == nil {
 		return nil
 	}
+	t.link.BeginCompletions(cancel)
 	return forwarder.Run(ctx, func(completions *handoff.Completions) error {
 		completions.AttemptId = t.attemptID
 		return t.link.SendCompletions(completions)
 	})
 }
 
-func (l *outgoingLink) BeginCompletions(onClose func()) bool {
+func (l *outgoingLink) BeginCompletions(onClose func()) {
 	context.AfterFunc(l.openCtx, onClose)
-	return l.version >= completionsVersion
 }
 
 func (l *outgoingLink) SendCompletions(completions *handoff.Completions) error {
@@ -66,7 +62,7 @@ func (s *stream) acceptCompletions(payload []byte) error {
 // finishExchange follows Acknowledge. An attempt's own stream stays open until the disks
 // are held, and its end tells the source to stop forwarding.
 func (s *stream) finishExchange() error {
-	if s.incoming == nil || s.version < completionsVersion {
+	if s.incoming == nil {
 		return errExchangeFinished
 	}
 	s.updateVM(func(*handoff.Machine) { s.incoming.NotifyForwardingEnded(func() { go s.close() }) })

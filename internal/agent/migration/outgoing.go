@@ -156,5 +156,3 @@ func (l *outgoingLink) SendState(state *handoff.Message, roundTrip time.Duration
 	l.startLossProbes(l.ctx, roundTrip, l.endpoint.config.Pauses.GetPauseCount())
 	return nil
 }
-
-func (l *outgoingLink) IgnoresDescription() bool { return l.version < descriptionVersion }

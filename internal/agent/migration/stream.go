@@ -19,11 +19,9 @@ const (
 	protocolName = "drainless-handoff"
 	// ProtocolVersion is the version of the stream between two hosts.
 	ProtocolVersion = 2
-	// descriptionVersion is the first version whose destination reads Message.vmm_description.
-	descriptionVersion = 2
 )
 
-var handoffProtocol = frame.Protocol{Name: protocolName, MinVersion: 1, MaxVersion: ProtocolVersion}
+var handoffProtocol = frame.Protocol{Name: protocolName, MinVersion: 2, MaxVersion: ProtocolVersion}
 
 // The frames between two hosts.
 const (

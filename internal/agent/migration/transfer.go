@@ -33,8 +33,6 @@ const (
 
 // Link is the source's end of an attempt's connection. Its methods are for work.
 type Link interface {
-	// IgnoresDescription reports whether the destination launches its own machine, whatever Prepare describes.
-	IgnoresDescription() bool
 	// SendPrepare returns once the destination's VMM can take chunks.
 	SendPrepare(prepare *handoff.Message) error
 	// These are as in vmm.Stream.
@@ -48,9 +46,8 @@ type Link interface {
 	BeginPause() error
 	// SendState keeps the connection open for the rest of the exchange.
 	SendState(state *handoff.Message, roundTrip time.Duration) error
-	// BeginCompletions reports whether the destination takes completions, and has onClose
-	// called when the connection has ended.
-	BeginCompletions(onClose func()) bool
+	// BeginCompletions has onClose called when the connection has ended.
+	BeginCompletions(onClose func())
 	SendCompletions(completions *handoff.Completions) error
 	ReachPhase(phase Phase)
 }
@@ -132,10 +129,6 @@ func (t *Transfer) sendGuest(guest vmm.Instance, volumes *volume.Set) (err error
 	}
 	if t.link, err = t.config.Dial(t.ctx, command); err != nil {
 		return err
-	}
-	if t.link.IgnoresDescription() && guest.NeedsDescription() {
-		err := errors.New("the destination's agent has release 58714f6, which lacks devices that this guest was booted with; upgrade it")
-		return &handoff.AttemptError{Side: handoff.SideDestination, IsPermanent: true, Err: err}
 	}
 	t.volumes = volumes
 	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -74,8 +73,6 @@ type leader struct {
 	// lastSeen is when a controller last named this leader, or a call to it
 	// began on an idle client. Client.mutex guards it.
 	lastSeen time.Time
-	// status tells its release, and is nil until a request depends on that.
-	status atomic.Pointer[apiv1.ClusterStatus]
 }
 
 // New returns a client for the controllers at addresses, of which one is
@@ -142,9 +139,7 @@ func (c invoker) Invoke(ctx context.Context, method string, request, response an
 		callCtx, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(current.ctx, cancel)
 		var server peer.Peer // It stays empty if the call never had a connection.
-		if err = current.checkRequest(callCtx, request.(proto.Message)); err == nil {
-			err = current.connection.Invoke(callCtx, method, request, response, append(options, grpc.Peer(&server))...)
-		}
+		err = current.connection.Invoke(callCtx, method, request, response, append(options, grpc.Peer(&server))...)
 		stop()
 		cancel()
 		wasAborted := status.Code(err) == codes.Canceled && current.ctx.Err() != nil

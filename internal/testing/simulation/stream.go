@@ -194,10 +194,12 @@ func (s *stream) SendState(state *handoff.Message, _ time.Duration) error {
 }
 
 // BeginCompletions implements migration.Link.
-func (s *stream) BeginCompletions(onClose func()) bool {
+func (s *stream) BeginCompletions(onClose func()) {
 	s.onClose = onClose
 	s.world.reachForwardingStep("start")
-	return !s.isClosed
+	if s.isClosed {
+		onClose()
+	}
 }
 
 // SendCompletions implements migration.Link. Unlike the real stream, it may repeat and reorder them.
@@ -229,5 +231,3 @@ func (s *stream) SendBulk(send func() error) error { return send() }
 func (s *stream) Flush() error                     { return nil }
 func (s *stream) AnnouncePause() error             { return nil }
 func (s *stream) BeginPause() error                { return nil }
-
-func (s *stream) IgnoresDescription() bool { return false }

@@ -8,19 +8,24 @@ import (
 	"drainless/internal/testing/cluster"
 )
 
-// A running cluster must be able to upgrade from each of these releases.
-const firstReleaseCommit, secondReleaseCommit = "58714f6", "1396873"
+// The commits of the latest release, from which a running cluster upgrades, and of the one before, whose nodes are refused.
+const (
+	ReleaseCommit        = "e5a5bb6"
+	RefusedReleaseCommit = "1396873"
+)
 
-// BuildRelease builds release 58714f6.
+// BuildRelease builds ReleaseCommit.
 func BuildRelease(t testing.TB) cluster.Program {
 	t.Helper()
-	return cluster.Program{Binary: buildCommit(t, firstReleaseCommit), UnknownFlags: []string{"machine-id", "vmm-path", "unconfined-vmms"}}
+	return cluster.Program{Binary: buildCommit(t, ReleaseCommit), UnknownFlags: []string{"allow-unsafe-vmms"}}
 }
 
-// BuildSecondRelease builds release 1396873.
-func BuildSecondRelease(t testing.TB) cluster.Program {
+// BuildRefusedRelease builds RefusedReleaseCommit.
+func BuildRefusedRelease(t testing.TB) cluster.Program {
 	t.Helper()
-	return cluster.Program{Binary: buildCommit(t, secondReleaseCommit)}
+	program := BuildRelease(t)
+	program.Binary = buildCommit(t, RefusedReleaseCommit)
+	return program
 }
 
 // buildCommit returns the drainless executable of a commit in the checkout's git history. It builds once per test process.
