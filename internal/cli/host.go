@@ -111,6 +111,12 @@ func newHostDrainCommand() *cobra.Command {
 		if drain.LostVmCount > 0 {
 			return fmt.Errorf("%s; %d of %d hosts were emptied", describeDrainLosses(drain), drain.EmptiedHostCount, drain.HostCount)
 		}
+		if drain.BrokenNetworkCount > 0 {
+			return fmt.Errorf("%s; %d of %d hosts were emptied", describeBrokenNetworks(drain), drain.EmptiedHostCount, drain.HostCount)
+		}
+		if description := describeNetworkChecks(drain); description != "" {
+			PrintProgress(command, "Guest networks: %s.", description)
+		}
 		if drain.EmptiedHostCount < drain.HostCount {
 			return fmt.Errorf("%d of %d hosts were uncordoned or moved to another drain before they were empty; see 'drainless host list'",
 				drain.HostCount-drain.EmptiedHostCount, drain.HostCount)

@@ -63,6 +63,9 @@ func (r *impactReport) addWaveFields(fields *table) {
 }
 
 func addMigrationImpactFields(fields *table, migration *apiv1.Migration) {
+	if state := migration.Result.GetMetrics().GetNetworkState(); state != apiv1.NetworkState_NETWORK_STATE_UNSPECIFIED {
+		fields.addField("Guest network", formatEnum(state))
+	}
 	report := buildImpactReport(migration)
 	switch {
 	case migration.DiskImpact != nil:

@@ -54,6 +54,9 @@ func buildHostFields(host *apiv1.Host) (fields table) {
 	fields.addField("Failure domain", host.FailureDomain)
 	fields.addField("Labels", strings.Join(labels, ","))
 	fields.addField("Networks", strings.Join(host.Networks, ","))
+	for _, status := range host.NetworkStatuses {
+		fields.addField("Network "+status.Name, describeNetworkStatus(status))
+	}
 	fields.addField("Memory", formatBytes(host.UsedMemoryBytes)+" of "+formatBytes(host.MemoryBytes))
 	fields.addField("vCPUs", fmt.Sprintf("%d on %d CPUs", host.UsedVcpuCount, host.CpuCount))
 	fields.addField("Migrations", fmt.Sprintf("%d incoming, %d outgoing", host.IncomingCount, host.OutgoingCount))

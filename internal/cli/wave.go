@@ -224,6 +224,9 @@ func checkWaveSuccess(wave *apiv1.Wave) error {
 	if wave.LostVmCount > 0 {
 		problems = append(problems, fmt.Sprintf("VMs lost: %s; 'drainless vm start-lost --wave %s' starts those that are still down", describeLostVMs(wave, false), id))
 	}
+	if wave.Drain.BrokenNetworkCount > 0 {
+		problems = append(problems, describeBrokenNetworks(wave.Drain))
+	}
 	if wave.State == apiv1.WaveState_WAVE_STATE_HALTED {
 		problems = append(problems, fmt.Sprintf("the wave has halted; see 'drainless wave report %s', then 'wave resume' or 'wave abort'", id))
 	} else if remainingCount := wave.Drain.HostCount - wave.DoneCount; remainingCount > 0 {

@@ -37,6 +37,20 @@ groups:
         annotations:
           summary: "The disk requests of {{ $value }} VMs wait for the store."
           runbook: operations.md#a-crashed-or-stalled-vm
+      - alert: DrainlessVMDisconnected
+        expr: max(drainless_vms{state="disconnected"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} VMs have a NIC that does not reach its network."
+          runbook: operations.md#a-disconnected-vm
+      - alert: DrainlessHostNetworkFaulty
+        expr: drainless_host_network_state{state=~"converging|suspect|broken"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Network {{ $labels.network }} is {{ $labels.state }} on {{ $labels.instance }}."
+          runbook: operations.md#a-disconnected-vm
       - alert: DrainlessWaveLostVMs
         expr: max(drainless_wave_lost_vms) > min(min_over_time(drainless_wave_lost_vms[1h]))
         for: 0s

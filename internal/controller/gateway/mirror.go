@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"net"
 	"slices"
@@ -61,7 +62,9 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 		// The leader sets the mark, so it must not take from the size that the host's settings may have.
 		mark := m.description.ReleaseMark
 		m.description.ReleaseMark = nil
-		if err := validateDescription(m.description, m.description.HandoffAddress); err != nil {
+		statuses := m.description.NetworkStatuses
+		m.description.NetworkStatuses = nil
+		if err := cmp.Or(validateDescription(m.description, m.description.HandoffAddress), m.applyNetworkStatuses(statuses)); err != nil {
 			return nil, err
 		}
 		if size := proto.Size(mark); size > maxDescriptionBytes {
@@ -79,6 +82,10 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 		m.applyCopy(body.Copy)
 	case *nodepb.HostMessage_ReleaseMark:
 		m.description.ReleaseMark = body.ReleaseMark
+	case *nodepb.HostMessage_Networks:
+		if err := m.applyNetworkStatuses(body.Networks.GetStatuses()); err != nil {
+			return nil, err
+		}
 	case *nodepb.HostMessage_Result:
 		m.results[body.Result.AttemptId] = body.Result
 	}
@@ -86,6 +93,17 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 		return nil, status.Errorf(codes.ResourceExhausted, "the host reports %d copies and results, expected at most %d", entryCount, maxHostEntryCount)
 	}
 	return wrapHostMessage(message), nil
+}
+
+func (m *hostMirror) applyNetworkStatuses(statuses []*apiv1.NetworkStatus) error {
+	isValid := func(networkStatus *apiv1.NetworkStatus, name string) bool {
+		return networkStatus.Name == name && proto.Size(networkStatus) <= maxDescriptionBytes
+	}
+	if len(statuses) > 0 && !slices.EqualFunc(statuses, m.description.Networks, isValid) {
+		return status.Errorf(codes.InvalidArgument, "the host's network statuses are invalid, expected one of at most %d bytes for each network of its Hello", maxDescriptionBytes)
+	}
+	m.description.NetworkStatuses = statuses
+	return nil
 }
 
 func (m *hostMirror) applyCopy(report *nodepb.CopyReport) {

@@ -57,8 +57,8 @@ func writeInventory(gauges telemetry.GaugeWriter, status *apiv1.ClusterStatus) {
 		stateCount{"connected", status.ConnectedStoreCount}, stateCount{"other", status.StoreCount - status.ConnectedStoreCount})
 	writeStates(gauges, "vms", "VMs. A paused one has a handoff that is in doubt or unresolvable.",
 		stateCount{"running", status.RunningVmCount}, stateCount{"paused", status.PausedVmCount}, stateCount{"lost", status.LostVmCount},
-		stateCount{"crashed", status.CrashedVmCount}, stateCount{"stalled", status.StalledVmCount},
-		stateCount{"other", status.VmCount - status.RunningVmCount - status.PausedVmCount - status.LostVmCount - status.CrashedVmCount - status.StalledVmCount})
+		stateCount{"crashed", status.CrashedVmCount}, stateCount{"stalled", status.StalledVmCount}, stateCount{"disconnected", status.DisconnectedVmCount},
+		stateCount{"other", status.VmCount - status.RunningVmCount - status.PausedVmCount - status.LostVmCount - status.CrashedVmCount - status.StalledVmCount - status.DisconnectedVmCount})
 	gauges.Write("open_migrations", "Attempts that are not final.", float64(status.OpenMigrationCount))
 	gauges.Write("segments", "Segments of all disks.", float64(status.SegmentCount))
 	gauges.Write("degraded_segments", "Segments that lack three complete, responsive replicas in three failure domains.", float64(status.DegradedSegmentCount))

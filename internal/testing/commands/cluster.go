@@ -170,7 +170,7 @@ func stopVMs(ctx context.Context, directory string) error {
 	defer cancel()
 	vms, err := client.ListAllVms(ctx, &apiv1.ListVmsRequest{States: []apiv1.VmState{
 		apiv1.VmState_VM_STATE_STARTING, apiv1.VmState_VM_STATE_RUNNING,
-		apiv1.VmState_VM_STATE_SUSPENDED, apiv1.VmState_VM_STATE_CRASHED, apiv1.VmState_VM_STATE_STALLED,
+		apiv1.VmState_VM_STATE_SUSPENDED, apiv1.VmState_VM_STATE_CRASHED, apiv1.VmState_VM_STATE_STALLED, apiv1.VmState_VM_STATE_DISCONNECTED,
 	}})
 	if err != nil {
 		return err
