@@ -48,8 +48,14 @@ func (a *agent) recordNetworkFault(vmID uint64, grantNumber uint32, fault string
 }
 
 func (a *agent) writeNetworkMetrics(gauges telemetry.GaugeWriter) {
+	networkCounts := map[apiv1.NetworkState]float64{}
 	for _, status := range a.network.ListStatuses() {
-		state := strings.ToLower(strings.TrimPrefix(apiv1.NetworkState_name[int32(status.State)], "NETWORK_STATE_"))
-		gauges.Write("host_network_state", "1 for the current state of each of this host's networks.", 1, "network", status.Name, "state", state)
+		networkCounts[status.State]++
+	}
+	for number, name := range apiv1.NetworkState_name {
+		if state := apiv1.NetworkState(number); state != apiv1.NetworkState_NETWORK_STATE_UNSPECIFIED {
+			gauges.Write("host_networks", "The guests' networks that this host declares.", networkCounts[state],
+				"state", strings.ToLower(strings.TrimPrefix(name, "NETWORK_STATE_")))
+		}
 	}
 }

@@ -45,11 +45,11 @@ groups:
           summary: "{{ $value }} VMs have a NIC that does not reach its network."
           runbook: operations.md#a-disconnected-vm
       - alert: DrainlessHostNetworkFaulty
-        expr: drainless_host_network_state{state=~"converging|suspect|broken"} > 0
+        expr: drainless_host_networks{state=~"converging|suspect|broken"} > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Network {{ $labels.network }} is {{ $labels.state }} on {{ $labels.instance }}."
+          summary: "{{ $value }} networks are {{ $labels.state }} on {{ $labels.instance }}."
           runbook: operations.md#a-disconnected-vm
       - alert: DrainlessWaveLostVMs
         expr: max(drainless_wave_lost_vms) > min(min_over_time(drainless_wave_lost_vms[1h]))
