@@ -55,11 +55,19 @@ func (v *volume) serveFlash() error {
 	if err != nil {
 		return err
 	}
-	device, err := flash.New(flash.Config{DiskBytes: v.spec.SizeBytes, Storage: v, Log: log, MapImage: resources.mapFlashImage, Logger: config.Logger})
+	device, err := flash.New(flash.Config{
+		DiskBytes: v.spec.SizeBytes, Storage: v, Log: log, MapImage: resources.mapFlashImage, Logger: config.Logger,
+		OnStored: func() { v.set.postCallback(v.set.handleFlashStored) },
+	})
 	if err == nil {
 		v.set.flash, err = resources.serveFlash(device)
 	}
 	return err
+}
+
+func (s *Set) handleFlashStored() {
+	s.isFlashUnstored = false
+	s.reportIfHeld()
 }
 
 // CheckFlashWait returns an error if a write to the flash memory has delayed a stop of the

@@ -134,10 +134,15 @@ func (s *Set) ExportState() (states []*handoff.DiskState, carriedCount int) {
 
 // ImportState loads the result of the source's ExportState.
 func (s *Set) ImportState(states []*handoff.DiskState) error {
-	if len(states) != len(s.listVolumes()) {
-		return fmt.Errorf("the state has %d disks, expected %d", len(states), len(s.listVolumes()))
+	volumes := s.listVolumes()
+	if len(states) < len(volumes) {
+		// This handoff gives the VM its disk for UEFI variables, which starts empty.
+		volumes = s.listBlockVolumes()
 	}
-	for index, v := range s.listVolumes() {
+	if len(states) != len(volumes) {
+		return fmt.Errorf("the state has %d disks, expected %d", len(states), len(volumes))
+	}
+	for index, v := range volumes {
 		if err := v.importState(states[index]); err != nil {
 			return fmt.Errorf("disk %s: %w", v.spec.Name, err)
 		}

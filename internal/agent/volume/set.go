@@ -64,6 +64,8 @@ type Set struct {
 	flash *Flash
 	// These are used by callbacks only.
 	isHoldScheduled bool
+	// isFlashUnstored delays OnHeld, at which the controller discards its copy of imported UEFI variables.
+	isFlashUnstored bool
 	lastProbeTime   time.Time
 	// isProbing is true during a probe of ConfirmQuorum, whose result goes to probeWaiters.
 	isProbing        bool
@@ -79,7 +81,7 @@ type Set struct {
 
 // Open serves the disks, from the memory of an earlier agent if there is any.
 func Open(config Config, isStartPermitted bool) (*Set, error) {
-	s := &Set{config: config, isStartPermitted: isStartPermitted}
+	s := &Set{config: config, isStartPermitted: isStartPermitted, isFlashUnstored: config.Assignment.Spec.UefiVariablesDisk != nil}
 	// The list is complete before the first volume can cause a callback.
 	var volumes []*volume
 	for index, spec := range config.Assignment.Spec.ListStoreDisks() {
@@ -192,7 +194,7 @@ func (s *Set) handleHeld(held *volume) {
 }
 
 func (s *Set) reportIfHeld() {
-	if !slices.ContainsFunc(s.listVolumes(), func(v *volume) bool { return !v.isHeld }) {
+	if !s.isFlashUnstored && !slices.ContainsFunc(s.listVolumes(), func(v *volume) bool { return !v.isHeld }) {
 		s.setIntakeBlocked(false)
 		s.config.OnHeld(s.countForwarded())
 	}

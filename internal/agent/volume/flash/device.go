@@ -34,6 +34,8 @@ type Config struct {
 	// Log has LogBytes. It and the result of MapImage survive the agent, and start as zeros.
 	Log      []byte
 	MapImage func(sizeBytes int) ([]byte, error)
+	// OnStored reports the first time that the disk equals the image. It must not block or call the Device.
+	OnStored func()
 	Logger   *slog.Logger
 }
 
@@ -59,6 +61,7 @@ const noBlock = -1
 
 // New returns a stopped Device, with the image of an earlier agent if there is one.
 func New(config Config) (*Device, error) {
+	config.OnStored = sync.OnceFunc(config.OnStored)
 	d := &Device{config: config, log: config.Log, bufferedBlock: noBlock}
 	d.changed.L = &d.mutex
 	if d.log.getStage() == stageEmpty {

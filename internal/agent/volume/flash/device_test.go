@@ -50,7 +50,7 @@ func (f *fixture) restartAgent() {
 		f.device.Close()
 	}
 	var err error
-	f.device, err = New(Config{DiskBytes: 1 << 20, Storage: f.storage, Log: f.log, Logger: slog.New(slog.DiscardHandler), MapImage: func(sizeBytes int) ([]byte, error) {
+	f.device, err = New(Config{DiskBytes: 1 << 20, Storage: f.storage, Log: f.log, OnStored: func() {}, Logger: slog.New(slog.DiscardHandler), MapImage: func(sizeBytes int) ([]byte, error) {
 		if f.image == nil {
 			f.image = make([]byte, sizeBytes)
 		}

@@ -78,6 +78,7 @@ func (d *Device) advanceFlush() {
 		d.submitWrite(header, 0)
 	} else {
 		s.isFlushing, d.bufferedBlock = false, noBlock
+		d.config.OnStored()
 	}
 }
 
