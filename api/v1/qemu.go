@@ -1,6 +1,9 @@
 package apiv1
 
-import "cmp"
+import (
+	"cmp"
+	"strings"
+)
 
 // The CPU models of new VMs.
 const (
@@ -34,3 +37,29 @@ func (x *QemuSpec) GetEffectiveCPUModel() string { return cmp.Or(x.GetCpuModel()
 
 // HasUEFI reports whether the VM boots with UEFI. x may be nil.
 func (x *QemuSpec) HasUEFI() bool { return x.GetFirmware() == Firmware_FIRMWARE_UEFI }
+
+// UsesTCG reports whether the VM runs under software emulation. x may be nil.
+func (x *QemuSpec) UsesTCG() bool { return x.GetAccelerator() == Accelerator_ACCELERATOR_TCG }
+
+// CPUModel is a parsed QemuSpec.CpuModel.
+type CPUModel struct {
+	Name                           string
+	AddedFeatures, RemovedFeatures []string
+}
+
+// ParseCPUModel splits the CPU model of a valid spec.
+func (x *QemuSpec) ParseCPUModel() CPUModel {
+	name, changes, _ := strings.Cut(x.GetEffectiveCPUModel(), ",")
+	model := CPUModel{Name: name}
+	for change := range strings.SplitSeq(changes, ",") {
+		if feature, isAdded := strings.CutPrefix(change, "+"); isAdded {
+			model.AddedFeatures = append(model.AddedFeatures, feature)
+		} else if feature, isRemoved := strings.CutPrefix(change, "-"); isRemoved {
+			model.RemovedFeatures = append(model.RemovedFeatures, feature)
+		}
+	}
+	return model
+}
+
+// IsPassthrough reports whether the model takes its properties from the host on which the guest boots.
+func (m CPUModel) IsPassthrough() bool { return m.Name == "host" || m.Name == "max" }

@@ -788,7 +788,7 @@ type QemuSpec struct {
 	Kernel            string `protobuf:"bytes,2,opt,name=kernel,proto3" json:"kernel,omitempty"`
 	Initrd            string `protobuf:"bytes,3,opt,name=initrd,proto3" json:"initrd,omitempty"`
 	KernelCommandLine string `protobuf:"bytes,4,opt,name=kernel_command_line,json=kernelCommandLine,proto3" json:"kernel_command_line,omitempty"`
-	// A name from `qemu-system-x86_64 -cpu help`. Every host of the VM must have all
+	// A name from `qemu-system-x86_64 -cpu help`, and then any ",+FEATURE" or ",-FEATURE". Every host of the VM must have all
 	// its features. In CreateVm, empty selects Haswell-v4 for KVM and Westmere for TCG.
 	// In an existing VM it means Nehalem.
 	CpuModel      string   `protobuf:"bytes,5,opt,name=cpu_model,json=cpuModel,proto3" json:"cpu_model,omitempty"`
@@ -892,8 +892,10 @@ type QemuMachine struct {
 	MinRingSize uint32 `protobuf:"varint,9,opt,name=min_ring_size,json=minRingSize,proto3" json:"min_ring_size,omitempty"`
 	// The size of the flash memory for UEFI variables. Its contents move with the guest.
 	UefiVariablesBytes uint64 `protobuf:"varint,10,opt,name=uefi_variables_bytes,json=uefiVariablesBytes,proto3" json:"uefi_variables_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent if it is unknown.
+	Cpu           *QemuCpu `protobuf:"bytes,11,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QemuMachine) Reset() {
@@ -996,6 +998,277 @@ func (x *QemuMachine) GetUefiVariablesBytes() uint64 {
 	return 0
 }
 
+func (x *QemuMachine) GetCpu() *QemuCpu {
+	if x != nil {
+		return x.Cpu
+	}
+	return nil
+}
+
+// QemuCpu has the properties of a vCPU that are not feature flags. A zero field is unknown.
+type QemuCpu struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Family              uint32                 `protobuf:"varint,1,opt,name=family,proto3" json:"family,omitempty"`
+	PhysicalAddressBits uint32                 `protobuf:"varint,2,opt,name=physical_address_bits,json=physicalAddressBits,proto3" json:"physical_address_bits,omitempty"`
+	// Zero with TCG.
+	TscFrequencyHz uint64 `protobuf:"varint,3,opt,name=tsc_frequency_hz,json=tscFrequencyHz,proto3" json:"tsc_frequency_hz,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *QemuCpu) Reset() {
+	*x = QemuCpu{}
+	mi := &file_api_v1_types_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QemuCpu) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QemuCpu) ProtoMessage() {}
+
+func (x *QemuCpu) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_types_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QemuCpu.ProtoReflect.Descriptor instead.
+func (*QemuCpu) Descriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *QemuCpu) GetFamily() uint32 {
+	if x != nil {
+		return x.Family
+	}
+	return 0
+}
+
+func (x *QemuCpu) GetPhysicalAddressBits() uint32 {
+	if x != nil {
+		return x.PhysicalAddressBits
+	}
+	return 0
+}
+
+func (x *QemuCpu) GetTscFrequencyHz() uint64 {
+	if x != nil {
+		return x.TscFrequencyHz
+	}
+	return 0
+}
+
+// QemuSupport is what a host offers to QEMU VMs. An absent or empty field is unknown.
+type QemuSupport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the host cannot run QEMU at all.
+	Error        string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	MajorVersion uint32 `protobuf:"varint,2,opt,name=major_version,json=majorVersion,proto3" json:"major_version,omitempty"`
+	MinorVersion uint32 `protobuf:"varint,3,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
+	// The agent has --allow-unsafe-vmms.
+	AllowsUnsafeVmms bool     `protobuf:"varint,4,opt,name=allows_unsafe_vmms,json=allowsUnsafeVmms,proto3" json:"allows_unsafe_vmms,omitempty"`
+	MachineTypes     []string `protobuf:"bytes,5,rep,name=machine_types,json=machineTypes,proto3" json:"machine_types,omitempty"`
+	// As in QemuMachine.
+	DiskFeatures []string `protobuf:"bytes,6,rep,name=disk_features,json=diskFeatures,proto3" json:"disk_features,omitempty"`
+	// Why the host cannot cold-start a UEFI VM.
+	UefiError     string              `protobuf:"bytes,7,opt,name=uefi_error,json=uefiError,proto3" json:"uefi_error,omitempty"`
+	Kvm           *AcceleratorSupport `protobuf:"bytes,8,opt,name=kvm,proto3" json:"kvm,omitempty"`
+	Tcg           *AcceleratorSupport `protobuf:"bytes,9,opt,name=tcg,proto3" json:"tcg,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QemuSupport) Reset() {
+	*x = QemuSupport{}
+	mi := &file_api_v1_types_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QemuSupport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QemuSupport) ProtoMessage() {}
+
+func (x *QemuSupport) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_types_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QemuSupport.ProtoReflect.Descriptor instead.
+func (*QemuSupport) Descriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *QemuSupport) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *QemuSupport) GetMajorVersion() uint32 {
+	if x != nil {
+		return x.MajorVersion
+	}
+	return 0
+}
+
+func (x *QemuSupport) GetMinorVersion() uint32 {
+	if x != nil {
+		return x.MinorVersion
+	}
+	return 0
+}
+
+func (x *QemuSupport) GetAllowsUnsafeVmms() bool {
+	if x != nil {
+		return x.AllowsUnsafeVmms
+	}
+	return false
+}
+
+func (x *QemuSupport) GetMachineTypes() []string {
+	if x != nil {
+		return x.MachineTypes
+	}
+	return nil
+}
+
+func (x *QemuSupport) GetDiskFeatures() []string {
+	if x != nil {
+		return x.DiskFeatures
+	}
+	return nil
+}
+
+func (x *QemuSupport) GetUefiError() string {
+	if x != nil {
+		return x.UefiError
+	}
+	return ""
+}
+
+func (x *QemuSupport) GetKvm() *AcceleratorSupport {
+	if x != nil {
+		return x.Kvm
+	}
+	return nil
+}
+
+func (x *QemuSupport) GetTcg() *AcceleratorSupport {
+	if x != nil {
+		return x.Tcg
+	}
+	return nil
+}
+
+// AcceleratorSupport describes the most capable vCPU of one accelerator.
+type AcceleratorSupport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the accelerator does not work.
+	Error     string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	CpuVendor string `protobuf:"bytes,2,opt,name=cpu_vendor,json=cpuVendor,proto3" json:"cpu_vendor,omitempty"`
+	// Sorted.
+	CpuFeatures []string `protobuf:"bytes,3,rep,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
+	// The models of which it has every feature, sorted.
+	CpuModels []string `protobuf:"bytes,4,rep,name=cpu_models,json=cpuModels,proto3" json:"cpu_models,omitempty"`
+	Cpu       *QemuCpu `protobuf:"bytes,5,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	// A vCPU can have another TSC frequency than the host's.
+	HasTscScaling bool `protobuf:"varint,6,opt,name=has_tsc_scaling,json=hasTscScaling,proto3" json:"has_tsc_scaling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceleratorSupport) Reset() {
+	*x = AcceleratorSupport{}
+	mi := &file_api_v1_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceleratorSupport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceleratorSupport) ProtoMessage() {}
+
+func (x *AcceleratorSupport) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceleratorSupport.ProtoReflect.Descriptor instead.
+func (*AcceleratorSupport) Descriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AcceleratorSupport) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *AcceleratorSupport) GetCpuVendor() string {
+	if x != nil {
+		return x.CpuVendor
+	}
+	return ""
+}
+
+func (x *AcceleratorSupport) GetCpuFeatures() []string {
+	if x != nil {
+		return x.CpuFeatures
+	}
+	return nil
+}
+
+func (x *AcceleratorSupport) GetCpuModels() []string {
+	if x != nil {
+		return x.CpuModels
+	}
+	return nil
+}
+
+func (x *AcceleratorSupport) GetCpu() *QemuCpu {
+	if x != nil {
+		return x.Cpu
+	}
+	return nil
+}
+
+func (x *AcceleratorSupport) GetHasTscScaling() bool {
+	if x != nil {
+		return x.HasTscScaling
+	}
+	return false
+}
+
 type Burst struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EveryNs       int64                  `protobuf:"varint,1,opt,name=every_ns,json=everyNs,proto3" json:"every_ns,omitempty"`
@@ -1007,7 +1280,7 @@ type Burst struct {
 
 func (x *Burst) Reset() {
 	*x = Burst{}
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1292,7 @@ func (x *Burst) String() string {
 func (*Burst) ProtoMessage() {}
 
 func (x *Burst) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1305,7 @@ func (x *Burst) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Burst.ProtoReflect.Descriptor instead.
 func (*Burst) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Burst) GetEveryNs() int64 {
@@ -1066,7 +1339,7 @@ type BlockSizeWeight struct {
 
 func (x *BlockSizeWeight) Reset() {
 	*x = BlockSizeWeight{}
-	mi := &file_api_v1_types_proto_msgTypes[7]
+	mi := &file_api_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1351,7 @@ func (x *BlockSizeWeight) String() string {
 func (*BlockSizeWeight) ProtoMessage() {}
 
 func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[7]
+	mi := &file_api_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1364,7 @@ func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSizeWeight.ProtoReflect.Descriptor instead.
 func (*BlockSizeWeight) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlockSizeWeight) GetSizeBytes() uint32 {
@@ -1131,7 +1404,7 @@ type GuestStatus struct {
 
 func (x *GuestStatus) Reset() {
 	*x = GuestStatus{}
-	mi := &file_api_v1_types_proto_msgTypes[8]
+	mi := &file_api_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1416,7 @@ func (x *GuestStatus) String() string {
 func (*GuestStatus) ProtoMessage() {}
 
 func (x *GuestStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[8]
+	mi := &file_api_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1429,7 @@ func (x *GuestStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestStatus.ProtoReflect.Descriptor instead.
 func (*GuestStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GuestStatus) GetPhase() GuestPhase {
@@ -1283,7 +1556,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x06initrd\x18\x03 \x01(\tR\x06initrd\x12.\n" +
 	"\x13kernel_command_line\x18\x04 \x01(\tR\x11kernelCommandLine\x12\x1b\n" +
 	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\x122\n" +
-	"\bfirmware\x18\x06 \x01(\x0e2\x16.drainless.v1.FirmwareR\bfirmware\"\x8d\x03\n" +
+	"\bfirmware\x18\x06 \x01(\x0e2\x16.drainless.v1.FirmwareR\bfirmware\"\xb6\x03\n" +
 	"\vQemuMachine\x12!\n" +
 	"\fmachine_type\x18\x01 \x01(\tR\vmachineType\x12\x1b\n" +
 	"\tcpu_model\x18\x02 \x01(\tR\bcpuModel\x12\x1d\n" +
@@ -1296,7 +1569,32 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x10has_panic_device\x18\b \x01(\bR\x0ehasPanicDevice\x12\"\n" +
 	"\rmin_ring_size\x18\t \x01(\rR\vminRingSize\x120\n" +
 	"\x14uefi_variables_bytes\x18\n" +
-	" \x01(\x04R\x12uefiVariablesBytes\"W\n" +
+	" \x01(\x04R\x12uefiVariablesBytes\x12'\n" +
+	"\x03cpu\x18\v \x01(\v2\x15.drainless.v1.QemuCpuR\x03cpu\"\x7f\n" +
+	"\aQemuCpu\x12\x16\n" +
+	"\x06family\x18\x01 \x01(\rR\x06family\x122\n" +
+	"\x15physical_address_bits\x18\x02 \x01(\rR\x13physicalAddressBits\x12(\n" +
+	"\x10tsc_frequency_hz\x18\x03 \x01(\x04R\x0etscFrequencyHz\"\xec\x02\n" +
+	"\vQemuSupport\x12\x14\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12#\n" +
+	"\rmajor_version\x18\x02 \x01(\rR\fmajorVersion\x12#\n" +
+	"\rminor_version\x18\x03 \x01(\rR\fminorVersion\x12,\n" +
+	"\x12allows_unsafe_vmms\x18\x04 \x01(\bR\x10allowsUnsafeVmms\x12#\n" +
+	"\rmachine_types\x18\x05 \x03(\tR\fmachineTypes\x12#\n" +
+	"\rdisk_features\x18\x06 \x03(\tR\fdiskFeatures\x12\x1d\n" +
+	"\n" +
+	"uefi_error\x18\a \x01(\tR\tuefiError\x122\n" +
+	"\x03kvm\x18\b \x01(\v2 .drainless.v1.AcceleratorSupportR\x03kvm\x122\n" +
+	"\x03tcg\x18\t \x01(\v2 .drainless.v1.AcceleratorSupportR\x03tcg\"\xdc\x01\n" +
+	"\x12AcceleratorSupport\x12\x14\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
+	"\n" +
+	"cpu_vendor\x18\x02 \x01(\tR\tcpuVendor\x12!\n" +
+	"\fcpu_features\x18\x03 \x03(\tR\vcpuFeatures\x12\x1d\n" +
+	"\n" +
+	"cpu_models\x18\x04 \x03(\tR\tcpuModels\x12'\n" +
+	"\x03cpu\x18\x05 \x01(\v2\x15.drainless.v1.QemuCpuR\x03cpu\x12&\n" +
+	"\x0fhas_tsc_scaling\x18\x06 \x01(\bR\rhasTscScaling\"W\n" +
 	"\x05Burst\x12\x19\n" +
 	"\bevery_ns\x18\x01 \x01(\x03R\aeveryNs\x12\x1b\n" +
 	"\tlength_ns\x18\x02 \x01(\x03R\blengthNs\x12\x16\n" +
@@ -1366,23 +1664,26 @@ func file_api_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_v1_types_proto_goTypes = []any{
-	(Firmware)(0),           // 0: drainless.v1.Firmware
-	(GuestState)(0),         // 1: drainless.v1.GuestState
-	(Accelerator)(0),        // 2: drainless.v1.Accelerator
-	(AccessPattern)(0),      // 3: drainless.v1.AccessPattern
-	(GuestAction)(0),        // 4: drainless.v1.GuestAction
-	(GuestPhase)(0),         // 5: drainless.v1.GuestPhase
-	(*VmSpec)(nil),          // 6: drainless.v1.VmSpec
-	(*NicSpec)(nil),         // 7: drainless.v1.NicSpec
-	(*DiskSpec)(nil),        // 8: drainless.v1.DiskSpec
-	(*StandinSpec)(nil),     // 9: drainless.v1.StandinSpec
-	(*QemuSpec)(nil),        // 10: drainless.v1.QemuSpec
-	(*QemuMachine)(nil),     // 11: drainless.v1.QemuMachine
-	(*Burst)(nil),           // 12: drainless.v1.Burst
-	(*BlockSizeWeight)(nil), // 13: drainless.v1.BlockSizeWeight
-	(*GuestStatus)(nil),     // 14: drainless.v1.GuestStatus
+	(Firmware)(0),              // 0: drainless.v1.Firmware
+	(GuestState)(0),            // 1: drainless.v1.GuestState
+	(Accelerator)(0),           // 2: drainless.v1.Accelerator
+	(AccessPattern)(0),         // 3: drainless.v1.AccessPattern
+	(GuestAction)(0),           // 4: drainless.v1.GuestAction
+	(GuestPhase)(0),            // 5: drainless.v1.GuestPhase
+	(*VmSpec)(nil),             // 6: drainless.v1.VmSpec
+	(*NicSpec)(nil),            // 7: drainless.v1.NicSpec
+	(*DiskSpec)(nil),           // 8: drainless.v1.DiskSpec
+	(*StandinSpec)(nil),        // 9: drainless.v1.StandinSpec
+	(*QemuSpec)(nil),           // 10: drainless.v1.QemuSpec
+	(*QemuMachine)(nil),        // 11: drainless.v1.QemuMachine
+	(*QemuCpu)(nil),            // 12: drainless.v1.QemuCpu
+	(*QemuSupport)(nil),        // 13: drainless.v1.QemuSupport
+	(*AcceleratorSupport)(nil), // 14: drainless.v1.AcceleratorSupport
+	(*Burst)(nil),              // 15: drainless.v1.Burst
+	(*BlockSizeWeight)(nil),    // 16: drainless.v1.BlockSizeWeight
+	(*GuestStatus)(nil),        // 17: drainless.v1.GuestStatus
 }
 var file_api_v1_types_proto_depIdxs = []int32{
 	8,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
@@ -1390,18 +1691,22 @@ var file_api_v1_types_proto_depIdxs = []int32{
 	10, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
 	7,  // 3: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
 	8,  // 4: drainless.v1.VmSpec.uefi_variables_disk:type_name -> drainless.v1.DiskSpec
-	12, // 5: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	13, // 6: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	15, // 5: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	16, // 6: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
 	3,  // 7: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
 	2,  // 8: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
 	0,  // 9: drainless.v1.QemuSpec.firmware:type_name -> drainless.v1.Firmware
-	5,  // 10: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	11, // 11: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 10: drainless.v1.QemuMachine.cpu:type_name -> drainless.v1.QemuCpu
+	14, // 11: drainless.v1.QemuSupport.kvm:type_name -> drainless.v1.AcceleratorSupport
+	14, // 12: drainless.v1.QemuSupport.tcg:type_name -> drainless.v1.AcceleratorSupport
+	12, // 13: drainless.v1.AcceleratorSupport.cpu:type_name -> drainless.v1.QemuCpu
+	5,  // 14: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	11, // 15: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_types_proto_init() }
@@ -1419,7 +1724,7 @@ func file_api_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_types_proto_rawDesc), len(file_api_v1_types_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -99,6 +99,7 @@ type HostMessage struct {
 	//	*HostMessage_Copy
 	//	*HostMessage_Result
 	//	*HostMessage_Reply
+	//	*HostMessage_QemuSupport
 	//	*HostMessage_Networks
 	//	*HostMessage_ReleaseMark
 	Body          isHostMessage_Body `protobuf_oneof:"body"`
@@ -188,6 +189,15 @@ func (x *HostMessage) GetReply() *CommandReply {
 	return nil
 }
 
+func (x *HostMessage) GetQemuSupport() *v1.QemuSupport {
+	if x != nil {
+		if x, ok := x.Body.(*HostMessage_QemuSupport); ok {
+			return x.QemuSupport
+		}
+	}
+	return nil
+}
+
 func (x *HostMessage) GetNetworks() *NetworkReport {
 	if x != nil {
 		if x, ok := x.Body.(*HostMessage_Networks); ok {
@@ -231,6 +241,11 @@ type HostMessage_Reply struct {
 	Reply *CommandReply `protobuf:"bytes,5,opt,name=reply,proto3,oneof"`
 }
 
+type HostMessage_QemuSupport struct {
+	// Only after a HostCommand.watch_qemu_support on this stream.
+	QemuSupport *v1.QemuSupport `protobuf:"bytes,110,opt,name=qemu_support,json=qemuSupport,proto3,oneof"`
+}
+
 type HostMessage_Networks struct {
 	// Only after a HostCommand.set_network_peers on this stream. It is answered with another.
 	Networks *NetworkReport `protobuf:"bytes,80,opt,name=networks,proto3,oneof"`
@@ -251,6 +266,8 @@ func (*HostMessage_Result) isHostMessage_Body() {}
 
 func (*HostMessage_Reply) isHostMessage_Body() {}
 
+func (*HostMessage_QemuSupport) isHostMessage_Body() {}
+
 func (*HostMessage_Networks) isHostMessage_Body() {}
 
 func (*HostMessage_ReleaseMark) isHostMessage_Body() {}
@@ -258,13 +275,14 @@ func (*HostMessage_ReleaseMark) isHostMessage_Body() {}
 type HostHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes when the host loses its runtime directory, and so its guests.
-	BootId         uint64            `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	HandoffAddress string            `protobuf:"bytes,2,opt,name=handoff_address,json=handoffAddress,proto3" json:"handoff_address,omitempty"`
-	MemoryBytes    uint64            `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	CpuCount       uint32            `protobuf:"varint,4,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
-	FailureDomain  string            `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	Labels         map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Networks       []string          `protobuf:"bytes,20,rep,name=networks,proto3" json:"networks,omitempty"`
+	BootId               uint64            `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	HandoffAddress       string            `protobuf:"bytes,2,opt,name=handoff_address,json=handoffAddress,proto3" json:"handoff_address,omitempty"`
+	MemoryBytes          uint64            `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	CpuCount             uint32            `protobuf:"varint,4,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	FailureDomain        string            `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	Labels               map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Networks             []string          `protobuf:"bytes,20,rep,name=networks,proto3" json:"networks,omitempty"`
+	CanReportQemuSupport bool              `protobuf:"varint,110,opt,name=can_report_qemu_support,json=canReportQemuSupport,proto3" json:"can_report_qemu_support,omitempty"`
 	// One for each of networks, or none from an agent that sends no probes.
 	NetworkStatuses []*v1.NetworkStatus `protobuf:"bytes,80,rep,name=network_statuses,json=networkStatuses,proto3" json:"network_statuses,omitempty"`
 	// Every VM for which the host has a copy or an unacknowledged peer.
@@ -365,6 +383,13 @@ func (x *HostHello) GetNetworks() []string {
 		return x.Networks
 	}
 	return nil
+}
+
+func (x *HostHello) GetCanReportQemuSupport() bool {
+	if x != nil {
+		return x.CanReportQemuSupport
+	}
+	return false
 }
 
 func (x *HostHello) GetNetworkStatuses() []*v1.NetworkStatus {
@@ -806,7 +831,9 @@ type CopyReport struct {
 	// The flash memory with the UEFI variables, in the zlib format. Empty if the host has not read it yet.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
 	// Of the latest attempt after which the guest ran here.
-	DiskImpact    *v1.DiskImpact `protobuf:"bytes,31,opt,name=disk_impact,json=diskImpact,proto3" json:"disk_impact,omitempty"`
+	DiskImpact *v1.DiskImpact `protobuf:"bytes,31,opt,name=disk_impact,json=diskImpact,proto3" json:"disk_impact,omitempty"`
+	// The encoded QemuMachine of a running copy. Many VMs have equal bytes, so the leader decodes each value once.
+	QemuMachine   []byte `protobuf:"bytes,110,opt,name=qemu_machine,json=qemuMachine,proto3" json:"qemu_machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1036,13 @@ func (x *CopyReport) GetDiskImpact() *v1.DiskImpact {
 	return nil
 }
 
+func (x *CopyReport) GetQemuMachine() []byte {
+	if x != nil {
+		return x.QemuMachine
+	}
+	return nil
+}
+
 type HostCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Not zero if the controller expects a CommandReply.
@@ -1027,6 +1061,7 @@ type HostCommand struct {
 	//	*HostCommand_Describe
 	//	*HostCommand_CheckHealth
 	//	*HostCommand_CheckBoot
+	//	*HostCommand_WatchQemuSupport
 	//	*HostCommand_SetNetworkPeers
 	//	*HostCommand_SetReleaseMark
 	Body isHostCommand_Body `protobuf_oneof:"body"`
@@ -1191,6 +1226,15 @@ func (x *HostCommand) GetCheckBoot() *CheckBoot {
 	return nil
 }
 
+func (x *HostCommand) GetWatchQemuSupport() *WatchQemuSupport {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_WatchQemuSupport); ok {
+			return x.WatchQemuSupport
+		}
+	}
+	return nil
+}
+
 func (x *HostCommand) GetSetNetworkPeers() *NetworkPeers {
 	if x != nil {
 		if x, ok := x.Body.(*HostCommand_SetNetworkPeers); ok {
@@ -1275,6 +1319,11 @@ type HostCommand_CheckBoot struct {
 	CheckBoot *CheckBoot `protobuf:"bytes,13,opt,name=check_boot,json=checkBoot,proto3,oneof"`
 }
 
+type HostCommand_WatchQemuSupport struct {
+	// Only for a host whose Hello has can_report_qemu_support.
+	WatchQemuSupport *WatchQemuSupport `protobuf:"bytes,110,opt,name=watch_qemu_support,json=watchQemuSupport,proto3,oneof"`
+}
+
 type HostCommand_SetNetworkPeers struct {
 	// Only for a host whose Hello has network_statuses.
 	SetNetworkPeers *NetworkPeers `protobuf:"bytes,80,opt,name=set_network_peers,json=setNetworkPeers,proto3,oneof"`
@@ -1308,6 +1357,8 @@ func (*HostCommand_Describe) isHostCommand_Body() {}
 func (*HostCommand_CheckHealth) isHostCommand_Body() {}
 
 func (*HostCommand_CheckBoot) isHostCommand_Body() {}
+
+func (*HostCommand_WatchQemuSupport) isHostCommand_Body() {}
 
 func (*HostCommand_SetNetworkPeers) isHostCommand_Body() {}
 
@@ -2404,20 +2455,59 @@ func (x *CommandReply) GetIsGrantUnused() bool {
 	return false
 }
 
+// WatchQemuSupport makes the host send its QemuSupport now and after each change.
+// A host starts no QEMU for that before the first such command.
+type WatchQemuSupport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchQemuSupport) Reset() {
+	*x = WatchQemuSupport{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchQemuSupport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchQemuSupport) ProtoMessage() {}
+
+func (x *WatchQemuSupport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchQemuSupport.ProtoReflect.Descriptor instead.
+func (*WatchQemuSupport) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{26}
+}
+
 var File_internal_rpc_nodepb_host_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x14api/v1/network.proto\x1a\x12api/v1/types.proto\x1a internal/rpc/nodepb/origin.proto\"\x99\x03\n" +
+	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x14api/v1/network.proto\x1a\x12api/v1/types.proto\x1a internal/rpc/nodepb/origin.proto\"\xd9\x03\n" +
 	"\vHostMessage\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.drainless.v1.HostHelloH\x00R\x05hello\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1b.drainless.v1.HostHeartbeatH\x00R\theartbeat\x12.\n" +
 	"\x04copy\x18\x03 \x01(\v2\x18.drainless.v1.CopyReportH\x00R\x04copy\x125\n" +
 	"\x06result\x18\x04 \x01(\v2\x1b.drainless.v1.AttemptResultH\x00R\x06result\x122\n" +
-	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05reply\x129\n" +
+	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05reply\x12>\n" +
+	"\fqemu_support\x18n \x01(\v2\x19.drainless.v1.QemuSupportH\x00R\vqemuSupport\x129\n" +
 	"\bnetworks\x18P \x01(\v2\x1b.drainless.v1.NetworkReportH\x00R\bnetworks\x12>\n" +
 	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\vreleaseMarkB\x06\n" +
-	"\x04body\"\xc5\x06\n" +
+	"\x04body\"\xfc\x06\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
@@ -2425,7 +2515,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\tcpu_count\x18\x04 \x01(\rR\bcpuCount\x12%\n" +
 	"\x0efailure_domain\x18\x05 \x01(\tR\rfailureDomain\x12;\n" +
 	"\x06labels\x18\x06 \x03(\v2#.drainless.v1.HostHello.LabelsEntryR\x06labels\x12\x1a\n" +
-	"\bnetworks\x18\x14 \x03(\tR\bnetworks\x12F\n" +
+	"\bnetworks\x18\x14 \x03(\tR\bnetworks\x125\n" +
+	"\x17can_report_qemu_support\x18n \x01(\bR\x14canReportQemuSupport\x12F\n" +
 	"\x10network_statuses\x18P \x03(\v2\x1b.drainless.v1.NetworkStatusR\x0fnetworkStatuses\x120\n" +
 	"\x06copies\x18\a \x03(\v2\x18.drainless.v1.CopyReportR\x06copies\x125\n" +
 	"\aresults\x18\b \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x12,\n" +
@@ -2459,7 +2550,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x0f\n" +
-	"\rHostHeartbeat\"\x86\b\n" +
+	"\rHostHeartbeat\"\xa9\b\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
 	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12,\n" +
@@ -2489,7 +2580,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\rnetwork_fault\x18P \x01(\tR\fnetworkFault\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
-	"diskImpact\"\xf4\a\n" +
+	"diskImpact\x12!\n" +
+	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\xc4\b\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -2506,7 +2598,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\bdescribe\x18\v \x01(\v2\x1a.drainless.v1.DescribeCopyH\x00R\bdescribe\x12>\n" +
 	"\fcheck_health\x18\f \x01(\v2\x19.drainless.v1.CheckHealthH\x00R\vcheckHealth\x128\n" +
 	"\n" +
-	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12H\n" +
+	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12N\n" +
+	"\x12watch_qemu_support\x18n \x01(\v2\x1e.drainless.v1.WatchQemuSupportH\x00R\x10watchQemuSupport\x12H\n" +
 	"\x11set_network_peers\x18P \x01(\v2\x1a.drainless.v1.NetworkPeersH\x00R\x0fsetNetworkPeers\x12E\n" +
 	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
@@ -2601,7 +2694,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x06 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
 	"assignment\x12&\n" +
-	"\x0fis_grant_unused\x18\a \x01(\bR\risGrantUnused*\xa1\x01\n" +
+	"\x0fis_grant_unused\x18\a \x01(\bR\risGrantUnused\"\x12\n" +
+	"\x10WatchQemuSupport*\xa1\x01\n" +
 	"\tCopyState\x12\x1a\n" +
 	"\x16COPY_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13COPY_STATE_STARTING\x10\x01\x12\x16\n" +
@@ -2625,7 +2719,7 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),            // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),       // 1: drainless.v1.HostMessage
@@ -2654,73 +2748,77 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(*ControlCopy)(nil),       // 24: drainless.v1.ControlCopy
 	(*DescribeCopy)(nil),      // 25: drainless.v1.DescribeCopy
 	(*CommandReply)(nil),      // 26: drainless.v1.CommandReply
-	nil,                       // 27: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),  // 28: drainless.v1.AttemptResult
-	(*v1.NetworkStatus)(nil),  // 29: drainless.v1.NetworkStatus
-	(*Origin)(nil),            // 30: drainless.v1.Origin
-	(v1.HandoffPhase)(0),      // 31: drainless.v1.HandoffPhase
-	(v1.GuestState)(0),        // 32: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),     // 33: drainless.v1.DiskImpact
-	(*LogPosition)(nil),       // 34: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),         // 35: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 36: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),       // 37: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),    // 38: drainless.v1.GuestStatus
+	(*WatchQemuSupport)(nil),  // 27: drainless.v1.WatchQemuSupport
+	nil,                       // 28: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),  // 29: drainless.v1.AttemptResult
+	(*v1.QemuSupport)(nil),    // 30: drainless.v1.QemuSupport
+	(*v1.NetworkStatus)(nil),  // 31: drainless.v1.NetworkStatus
+	(*Origin)(nil),            // 32: drainless.v1.Origin
+	(v1.HandoffPhase)(0),      // 33: drainless.v1.HandoffPhase
+	(v1.GuestState)(0),        // 34: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),     // 35: drainless.v1.DiskImpact
+	(*LogPosition)(nil),       // 36: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),         // 37: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 38: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),       // 39: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),    // 40: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
 	8,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
 	9,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	28, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	29, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
 	26, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	5,  // 5: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
-	3,  // 6: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
-	27, // 7: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	29, // 8: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
-	9,  // 9: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	28, // 10: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	30, // 11: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
-	4,  // 12: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
-	3,  // 13: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
-	29, // 14: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
-	7,  // 15: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
-	0,  // 16: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	31, // 17: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	32, // 18: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	33, // 19: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	15, // 20: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	17, // 21: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	18, // 22: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	19, // 23: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	20, // 24: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	21, // 25: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	22, // 26: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	23, // 27: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	24, // 28: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	25, // 29: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	11, // 30: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	12, // 31: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	6,  // 32: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
-	3,  // 33: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	34, // 34: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	35, // 35: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	29, // 36: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	35, // 37: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	14, // 38: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	16, // 39: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	13, // 40: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	13, // 41: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	36, // 42: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	37, // 43: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	38, // 44: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	13, // 45: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 46: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 47: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	47, // [47:48] is the sub-list for method output_type
-	46, // [46:47] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	30, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
+	5,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
+	3,  // 7: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
+	28, // 8: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	31, // 9: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	9,  // 10: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
+	29, // 11: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	32, // 12: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	4,  // 13: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
+	3,  // 14: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
+	31, // 15: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	7,  // 16: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
+	0,  // 17: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
+	33, // 18: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	34, // 19: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	35, // 20: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	15, // 21: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	17, // 22: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	18, // 23: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	19, // 24: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	20, // 25: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	21, // 26: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	22, // 27: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	23, // 28: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	24, // 29: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	25, // 30: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	11, // 31: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	12, // 32: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	27, // 33: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	6,  // 34: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
+	3,  // 35: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	36, // 36: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	37, // 37: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	31, // 38: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	37, // 39: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	14, // 40: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	16, // 41: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	13, // 42: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	13, // 43: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	38, // 44: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	39, // 45: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	40, // 46: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	13, // 47: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 48: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 49: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	49, // [49:50] is the sub-list for method output_type
+	48, // [48:49] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -2735,6 +2833,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostMessage_Copy)(nil),
 		(*HostMessage_Result)(nil),
 		(*HostMessage_Reply)(nil),
+		(*HostMessage_QemuSupport)(nil),
 		(*HostMessage_Networks)(nil),
 		(*HostMessage_ReleaseMark)(nil),
 	}
@@ -2751,6 +2850,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_Describe)(nil),
 		(*HostCommand_CheckHealth)(nil),
 		(*HostCommand_CheckBoot)(nil),
+		(*HostCommand_WatchQemuSupport)(nil),
 		(*HostCommand_SetNetworkPeers)(nil),
 		(*HostCommand_SetReleaseMark)(nil),
 	}
@@ -2760,7 +2860,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
