@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
@@ -152,7 +153,7 @@ func (c *Core) requireDescription(v *vm, h *host) *nodepb.CommandReply {
 func (c *Core) isAwaitingDescription(v *vm) bool {
 	for _, k := range v.calls {
 		if k.kind == callDescribe && k.isRequired && k.reply == nil && !c.clock.IsDeadlineReached(k.createTime.Add(arrivalDelay)) && !c.isClaimOverdue(v, k.host) {
-			v.waitReason = k.host.Name + " reports a copy of the VM, and has yet to show its grant"
+			v.wait = lifecycle.NewWait(lifecycle.WaitForHost, k.host.Name+" reports a copy of the VM, and has yet to show its grant")
 			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 			return true
 		}

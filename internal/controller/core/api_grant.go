@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -35,7 +34,7 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 	c.endGroup()
 	return &apiv1.GrantDiskResponse{
 		Disk: d.buildView(), Grant: vdisk.SignToken(c.config.Signer, grant), GrantNumber: grant.Number,
-		Segments: c.storage.SignConfigurations(d.Disk, 0), PreviousStoreState: d.BuildPreviousState(grant.Number),
+		Segments:         c.storage.SignConfigurations(d.Disk, 0),
 		MergedStoreState: d.StoreState, ExactStoreState: d.BuildExactState(grant.Number),
 	}, nil
 }
@@ -115,9 +114,6 @@ func (c *Core) RenewDiskGrant(request *apiv1.RenewDiskGrantRequest) (*apiv1.Rene
 	d.renewalTime = c.clock.Now()
 	if request.ImportDataBytes == nil {
 		return &apiv1.RenewDiskGrantResponse{}, nil
-	}
-	if err := c.checkFeature(feature.Records3, "an import"); err != nil {
-		return nil, err
 	}
 	if err := d.BeginImport(min(*request.ImportDataBytes, d.SizeBytes)); err != nil {
 		return nil, status.Error(codes.ResourceExhausted, err.Error())

@@ -68,7 +68,7 @@ func (c *Core) setCordoned(h *host, isCordoned bool) {
 func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHostsResponse, error) {
 	selectHosts := func() ([]*host, error) { return c.findHosts(request.Names) }
 	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, selectHosts, func(h *host, _ int) {
-		c.markOperatorCordon(h)
+		h.HasOperatorCordon = true
 		c.setCordoned(h, true)
 		if member := h.waveHost; member != nil {
 			member.stored.StaysCordoned, member.candidate.StaysCordoned = true, true
@@ -128,7 +128,7 @@ func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.
 			}})
 		}
 		c.skipWaveHost(h, "an operator drained the host")
-		c.markOperatorCordon(h)
+		h.HasOperatorCordon = true
 		c.setCordoned(h, true)
 		c.setWave(h, w)
 	})

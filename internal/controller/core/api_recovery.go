@@ -37,17 +37,7 @@ func (c *Core) RecoverDisk(request *apiv1.RecoverDiskRequest) (query Query[*apiv
 	if err != nil {
 		return query, err
 	}
-	if err := c.checkRecoverySupport(); err != nil {
-		return query, err
-	}
 	return newSurveyQuery(c, d.Id, func(survey *segments.Survey) (*apiv1.RecoveryPlan, error) { return c.recoverDisk(d, survey, request) }), nil
-}
-
-func (c *Core) checkRecoverySupport() error {
-	if !(storageEnvironment{c}).HasJointConfigurations() {
-		return newStateError("this needs every live node to be upgraded; `cluster status` lists those that are not")
-	}
-	return nil
 }
 
 func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.RecoverDiskRequest) (*apiv1.RecoveryPlan, error) {
@@ -98,9 +88,6 @@ func (c *Core) ListOrphanDisks(request *apiv1.ListOrphanDisksRequest) (*apiv1.Li
 
 // AdoptDisk implements the operator API.
 func (c *Core) AdoptDisk(request *apiv1.AdoptDiskRequest) (query Query[*apiv1.Disk], err error) {
-	if err := c.checkRecoverySupport(); err != nil {
-		return query, err
-	}
 	query = newSurveyQuery(c, request.DiskId, func(survey *segments.Survey) (*apiv1.Disk, error) {
 		_, err := c.applyOnce(request.RequestId, func() (uint64, error) { return request.DiskId, c.adoptDisk(survey, request) })
 		return nil, err

@@ -10,7 +10,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/segments"
-	"drainless/internal/rpc/feature"
 )
 
 // maxMaintenanceDuration bounds how long a forgotten maintenance can delay a repair.
@@ -20,9 +19,6 @@ const maxMaintenanceDuration = 7 * 24 * time.Hour
 func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.Disk], err error) {
 	diskID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
 		if err := c.validateNewDisk(request.Name, request.SizeBytes); err != nil {
-			return 0, err
-		}
-		if err := c.checkFeature(feature.Records3, "an import"); err != nil && request.ImportDataBytes != nil {
 			return 0, err
 		}
 		value, err := c.placeDisk(request.Name, request.SizeBytes, request.GetImportDataBytes())
@@ -104,9 +100,6 @@ func (c *Core) ConfirmStoreEmpty(request *apiv1.ConfirmStoreEmptyRequest) (Query
 
 // AbandonStore implements the operator API.
 func (c *Core) AbandonStore(request *apiv1.AbandonStoreRequest) (Query[*apiv1.Store], error) {
-	if err := c.checkFeature(feature.SafetyRecords, "`store abandon`"); err != nil {
-		return Query[*apiv1.Store]{}, err
-	}
 	return c.changeStore(request.RequestId, request.Name, c.storage.AbandonStore)
 }
 
@@ -121,18 +114,12 @@ func (c *Core) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (q
 	if duration < 0 || duration > maxMaintenanceDuration {
 		return query, newInvalidError("the duration is %s, expected 0 to %s", duration, maxMaintenanceDuration)
 	}
-	if err := c.checkFeature(feature.Records3, "`store maintenance`"); err != nil && duration > 0 {
-		return query, err
-	}
 	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error {
 		// A node that has no stream to the leader may still serve hosts.
 		if duration > 0 && !request.Force {
 			isReleased := func(other *segments.Store) bool { return c.isMachineReleased(other.Origin) }
 			if cause := c.storage.FindOutageCause(s, isReleased); cause != "" {
 				return errors.New(cause)
-			}
-			if released := c.findConflictingRelease(nil); released != nil {
-				return errors.New(describeConflictingRelease(released))
 			}
 		}
 		c.storage.SetMaintenance(s, duration)

@@ -13,7 +13,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -73,9 +72,6 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		if err != nil {
 			return 0, err
 		}
-		if err := c.checkAutoRestart(request.AutoRestart); err != nil {
-			return 0, err
-		}
 		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
 			spec.Pool = h.getPool()
 		}
@@ -99,13 +95,6 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		return spec.Id, nil
 	})
 	return c.newVMQuery(vmID, request.Wait, checkStarted), err
-}
-
-func (c *Core) checkAutoRestart(isRequested bool) error {
-	if !isRequested {
-		return nil
-	}
-	return c.checkFeature(feature.Records3, "--auto-restart")
 }
 
 // validateSpecLimits checks the part of a spec that names no other object than its group.
@@ -165,9 +154,6 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 	if err := c.config.ValidateSpec(spec); err != nil {
 		return nil, newInvalidError("VM %q: %v", spec.Name, err)
 	}
-	if spec.GetQemu().HasUEFI() && !c.isFeatureEnabled(feature.UEFI) {
-		return nil, newStateError("a VM can have UEFI only once every host and controller is upgraded; `cluster status` names the others")
-	}
 	return spec, c.completeNICs(spec)
 }
 
@@ -225,9 +211,6 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 // UpdateVM implements the operator API.
 func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
-		if err := c.checkAutoRestart(request.GetAutoRestart()); err != nil {
-			return err
-		}
 		if request.AutoRestart != nil {
 			v.AutoRestart, v.HadAutoRestart = *request.AutoRestart, v.HadAutoRestart || v.AutoRestart
 			c.save(v.Vm)

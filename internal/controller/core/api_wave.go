@@ -12,7 +12,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 )
 
 // Defaults of a WavePolicy.
@@ -110,7 +109,7 @@ func (c *Core) StartWave(request *apiv1.StartWaveRequest) (query Query[*apiv1.Wa
 	waveID := cmp.Or(request.RequestId, c.newID())
 	_, err = c.applyOnce(waveID, func() (uint64, error) {
 		hosts, policy, err := c.selectWaveHosts(request)
-		if err = cmp.Or(err, c.checkFeature(feature.SafetyRecords, "a wave")); err != nil {
+		if err != nil {
 			return 0, err
 		}
 		if index := slices.IndexFunc(hosts, func(h *host) bool { return h.WaveId != 0 && h.WaveId != waveID }); index >= 0 {

@@ -9,7 +9,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/archive"
-	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 )
 
@@ -54,15 +53,6 @@ func (c *Core) loadAttempts(records []record.Record) error {
 		c.addAttempt(value)
 	}
 	return nil
-}
-
-// alignArrival completes an arrival that only one of the two records has, as
-// earlier releases could write each without the other.
-func alignArrival(v *record.Vm, a *record.Attempt) {
-	if a.HasArrived && v.Owner.GetGrantNumber() < a.Migration.GrantNumber {
-		v.Owner, v.IsActive, v.IsLost, v.Reason = ownership.GetDestinationHolder(a), true, false, ""
-	}
-	a.HasArrived = a.HasArrived || v.Owner.GetAttemptId() == a.Migration.Id
 }
 
 // hasRetries reports whether the request that started an attempt may still start others.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 
 	"drainless/internal/controller/core/segments"
@@ -66,11 +67,11 @@ func (c *Core) advanceStart(v *vm) {
 		return
 	}
 	if err := c.checkImportsComplete(v.disks...); err != nil {
-		if v.waitReason = status.Convert(err).Message(); slices.ContainsFunc(v.disks, c.isBeingCopied) {
+		if v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, status.Convert(err).Message()); slices.ContainsFunc(v.disks, c.isBeingCopied) {
 			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 		} else {
 			// A pending start would refuse the import that completes the disk.
-			v.Reason, v.waitReason = v.waitReason, ""
+			v.Reason, v.wait = v.wait.Message, lifecycle.Wait{}
 			c.abandonStart(v)
 		}
 		return
@@ -88,7 +89,7 @@ func (c *Core) advanceStart(v *vm) {
 		return
 	}
 	if v.Owner == nil && slices.ContainsFunc(v.disks, func(d *disk) bool { return !d.IsInstalled() }) {
-		v.waitReason = "waiting for the store nodes to create the disks"
+		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, "waiting for the store nodes to create the disks")
 		return
 	}
 
@@ -123,7 +124,7 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 	target, err := c.chooseHost(v, start.RequestedHost, []string{start.FailedHost})
 	if err != nil && !c.isWarm {
 		// A host that can take the VM may not have reported yet.
-		v.waitReason = err.Error()
+		v.wait = lifecycle.NewWait(lifecycle.WaitForPlacement, err.Error())
 		c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 		return false
 	} else if err != nil {
@@ -149,7 +150,7 @@ func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
 			continue
 		}
 		isCleared = false
-		v.waitReason = fmt.Sprintf("%s might run the VM and has given no binding answer", name)
+		v.wait = lifecycle.NewWait(lifecycle.WaitForHost, fmt.Sprintf("%s might run the VM and has given no binding answer", name))
 		if !h.isConnected() {
 			// h is not bound to the VM, so its return or confirm-down does not queue it.
 			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))

@@ -58,28 +58,6 @@ func (c *Core) checkFeature(f feature.Feature, action string) error {
 	return newStateError("%s needs the feature %q; upgrade the controllers first, which `cluster status` names", action, f.Name)
 }
 
-// markOperatorCordon keeps every wave from uncordoning h. An earlier leader drops the
-// host's own mark, so until none can take over, the waves in which h has failed get one too.
-func (c *Core) markOperatorCordon(h *host) {
-	if h.HasOperatorCordon = true; c.isFeatureEnabled(feature.SafetyRecords) {
-		return
-	}
-	for _, w := range c.waves.Values() {
-		if w.patch == nil {
-			continue
-		}
-		if member, _ := w.patch.phases[hostFailed].Get(h.Name); member != nil {
-			member.stored.StaysCordoned = true
-			c.save(member.stored)
-		}
-	}
-}
-
-// possiblePowerOffSuffix ends the reason of a VM whose end a host of release 58714f6 has reported.
-const possiblePowerOffSuffix = "; the guest may have powered itself off, which that host's release does not report"
-
-func (h *host) hasFirstRelease() bool { return len(h.Features) == 0 }
-
 func (h *host) supports(f feature.Feature) bool { return slices.Contains(h.Features, f.Name) }
 
 // isFeatureBlockedBy reports whether node lacks f and is not removed, dead or confirmed down.
@@ -129,22 +107,23 @@ nextFeature:
 		c.enabledFeatures[f.Name] = true
 		c.save(&record.Feature{Name: f.Name})
 		c.config.Logger.Info("every live node supports a feature; enabling it", "feature", f.Name)
-		c.storage.QueueAllGroups()
 	}
 }
 
 // AdmitFeatures returns the cause for which node must be refused, given the features that
-// its Hello reports, or nil. It precedes ConnectHost and ConnectStore.
+// it reports, or nil. It precedes ConnectHost, ConnectStore and RegisterController.
 func (c *Core) AdmitFeatures(node pki.Identity, features []string) error {
 	delete(c.refusals, node.Name)
+	err := feature.CheckVersion(node, features)
 	for _, f := range c.config.Features {
-		if c.isFeatureEnabled(f) && f.Touches(node.Role) && !slices.Contains(features, f.Name) {
-			err := fmt.Errorf("%s %s lacks the feature %q, which this cluster has enabled; upgrade it", node.Role, node.Name, f.Name)
-			c.refusals[node.Name] = err.Error()
-			return err
+		if err == nil && node.Role != pki.RoleController && c.isFeatureEnabled(f) && f.Touches(node.Role) && !slices.Contains(features, f.Name) {
+			err = fmt.Errorf("%s %s lacks the feature %q, which this cluster has enabled; upgrade it", node.Role, node.Name, f.Name)
 		}
 	}
-	return nil
+	if err != nil {
+		c.refusals[node.Name] = err.Error()
+	}
+	return err
 }
 
 // ConnectController records the start of a link from a controller that RegisterController has named.

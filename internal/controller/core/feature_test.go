@@ -18,7 +18,7 @@ import (
 
 func TestOnlyLiveNodesBlockAFeature(t *testing.T) {
 	const deadAfter = time.Minute
-	supported, everyRole := []string{"test"}, []pki.Role{pki.RoleHost, pki.RoleStore}
+	supported, everyRole := []string{"test", feature.SafetyRecords.Name}, []pki.Role{pki.RoleHost, pki.RoleStore}
 	for name, test := range map[string]struct {
 		node                            record.Record
 		roles                           []pki.Role
@@ -56,7 +56,7 @@ func TestOnlyLiveNodesBlockAFeature(t *testing.T) {
 
 			host := pki.Identity{Name: "other", Role: pki.RoleHost}
 			require.NoError(t, leader.AdmitFeatures(host, supported))
-			require.Equal(t, test.isEnabledLater && len(test.roles) == len(everyRole), leader.AdmitFeatures(host, nil) != nil)
+			require.Equal(t, test.isEnabledLater && len(test.roles) == len(everyRole), leader.AdmitFeatures(host, supported[1:]) != nil)
 		})
 	}
 }

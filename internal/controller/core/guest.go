@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -25,14 +24,12 @@ func (c *Core) saveUEFIVariables(v *vm, h *host, report *nodepb.CopyReport) {
 }
 
 func (c *Core) checkConsoleInput(v *vm, request *apiv1.ControlGuestRequest) error {
-	switch owner := c.getOwner(v); {
+	switch {
 	case len(request.ConsoleInput) > apiv1.MaxConsoleInputBytes:
 		return newInvalidError("console_input has %d bytes, expected at most %d", len(request.ConsoleInput), apiv1.MaxConsoleInputBytes)
 	case request.Action != apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE:
 	case v.Spec.GetQemu() == nil:
 		return newStateError("VM %q is a stand-in VM, which has no console", v.Spec.Name)
-	case owner != nil && !owner.supports(feature.ConsoleInput):
-		return newStateError("the agent of %s has an earlier release, which takes no console input", owner.Name)
 	}
 	return nil
 }

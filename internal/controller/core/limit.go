@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/placement"
 )
 
@@ -72,7 +73,7 @@ func (c *Core) waitForGroupBudget(v *vm, w *wave) bool {
 		return false
 	}
 	g.limitedVMs, g.disruptedVMs = addItem(g.limitedVMs, v), disrupted
-	v.waitReason = fmt.Sprintf("group %s has used its disruption budget on %s", v.Spec.Group, disrupted[0].Spec.Name)
+	v.wait = lifecycle.NewWait(lifecycle.WaitForLimit, fmt.Sprintf("group %s has used its disruption budget on %s", v.Spec.Group, disrupted[0].Spec.Name))
 	v.isLimited = true
 	return true
 }
@@ -99,7 +100,8 @@ func (c *Core) waitForDestinationSlot(v *vm, w *wave, destination *host) bool {
 		return false
 	}
 	destination.limitedVMs = addItem(destination.limitedVMs, v)
-	v.waitReason, v.isLimited = fmt.Sprintf("its destination %s has its maximum of incoming migrations", destination.Name), true
+	v.isLimited = true
+	v.wait = lifecycle.NewWait(lifecycle.WaitForLimit, fmt.Sprintf("its destination %s has its maximum of incoming migrations", destination.Name))
 	return true
 }
 

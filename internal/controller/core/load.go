@@ -87,6 +87,7 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 				return fmt.Errorf("%w: VM %q names host %q, which has no record", ErrInconsistent, value.Spec.Name, holder.Host)
 			}
 		}
+		upgradeVM(value)
 		vms[index] = c.addVM(value)
 	}
 	diskLoader.Wait()

@@ -203,7 +203,7 @@ func (c *Core) findMachineCause(h *host, isDown func(*nodepb.Origin) bool) strin
 			return fmt.Sprintf("its machine also runs controller %s: %s", name, cause)
 		}
 	}
-	return c.findUnknownMachineCause(h)
+	return ""
 }
 
 // findLayoutCause returns why the nodes of the host's own machine are too many of one quorum, or "". Waiting does not change that.
@@ -235,9 +235,6 @@ func (c *Core) needsOperatorForMachine(h *host) bool {
 	_, controllers := c.listMachineNodes(h)
 	if len(controllers) > 0 && !c.hasSpareController() {
 		return true
-	}
-	if released := c.findConflictingRelease(h); released != nil && !released.isConnected() {
-		return false // It may be rebooting.
 	}
 	return len(c.listOpenPatchWaves()) == 0 && c.findMachineCause(h, func(*nodepb.Origin) bool { return false }) == ""
 }

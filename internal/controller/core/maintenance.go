@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 )
 
 // hookReportTimeout is how long a hook counts as certainly running after its runner has reported it.
@@ -15,7 +14,6 @@ const hookReportTimeout = 10 * time.Second
 // editMaintenance returns the host's maintenance record, which the current group saves.
 func (c *Core) editMaintenance(h *host) *record.HostMaintenance {
 	h.Maintenance = cmp.Or(h.Maintenance, &record.HostMaintenance{})
-	c.indexRelease(h)
 	c.saveHost(h)
 	return h.Maintenance
 }
@@ -28,58 +26,6 @@ func (c *Core) getReleasingMember(h *host) *waveHost {
 	}
 	member, _ := w.patch.members.Get(h.Name)
 	return member
-}
-
-// upgradeWaveHost adds what a leader of release 58714f6 does not record, or drops at a host's Hello.
-func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
-	member := stored.Host
-	if member.Stage == 0 && member.Phase > hostQueued && member.Phase <= hostDone {
-		member.Stage = w.stored.StageNumber
-	}
-	if member.Phase == hostDone {
-		member.Proof = cmp.Or(member.Proof, proofPending)
-	}
-	isReleased := member.Phase >= hostSafe && member.Phase <= hostChecking
-	if !isReleased && (h.Maintenance != nil || !h.IsCordoned || member.Phase == hostDone || stored.SafeBootId != h.BootId) {
-		return
-	}
-	h.Maintenance = cmp.Or(h.Maintenance, &record.HostMaintenance{ReleasedBootId: stored.SafeBootId, ReleaseUnixNs: member.SafeUnixNs})
-	h.Maintenance.WaveId = w.Id
-	if !w.patch.SkipsReboot {
-		h.Maintenance.PendingBootId = stored.SafeBootId
-		h.Maintenance.MayHaveOrderedReboot = h.Maintenance.MayHaveOrderedReboot || member.Phase == hostChecking && w.patch.NeedsAcknowledgement
-	}
-	if member.Phase == hostPatching {
-		h.Maintenance.HookClaimId = stored.ClaimId
-	} else {
-		h.Maintenance.HookClaimId = 0
-	}
-}
-
-// guardEndedMember assumes the worst of what an earlier release does not record about a host that has left its
-// wave unpatched: that an operator has cordoned it since, and that its hook has ordered a reboot.
-func (c *Core) guardEndedMember(member *waveHost) {
-	h := member.host
-	if c.isFeatureEnabled(feature.SafetyRecords) || member.Phase <= hostDone || !h.IsCordoned {
-		return
-	}
-	member.stored.StaysCordoned = true
-	if member.stored.ClaimId != 0 && h.isRebootPending() && h.Maintenance.WaveId == member.wave.Id {
-		h.Maintenance.MayHaveOrderedReboot = true
-	}
-	c.guardedMembers = append(c.guardedMembers, member)
-}
-
-// saveGuardedMembers precedes the write of feature.SafetyRecords, after which no leader repeats guardEndedMember.
-func (c *Core) saveGuardedMembers() {
-	for _, member := range c.guardedMembers {
-		if c.getWave(member.wave.Id) != nil {
-			c.save(member.stored)
-		}
-		c.saveHost(member.host)
-		c.endGroup()
-	}
-	c.guardedMembers = nil
 }
 
 // releaseMachine records that the host's current boot may end at any time.

@@ -28,7 +28,7 @@ func (c *Core) advanceMove(v *vm) {
 	move := v.Move
 	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations)
 	if err == nil && c.isAwaitingMigrationGrant(v) {
-		err = errors.New(v.waitReason)
+		err = errors.New(v.wait.Message)
 	}
 	v.placementDeadline = cmp.Or(v.placementDeadline, c.clock.Now().Add(placementTimeout))
 	switch {
@@ -41,7 +41,7 @@ func (c *Core) advanceMove(v *vm) {
 		c.save(v.Vm)
 		c.vmQueue.Push(v)
 	default:
-		v.waitReason = fmt.Sprintf("waiting for a destination: %v", err)
+		v.wait.Message = fmt.Sprintf("waiting for a destination: %v", err)
 		c.scheduleReconcile(v, c.clock.Now().Add(placementRetryInterval))
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/feature"
 )
 
 // nicKey is unique among the NICs of all VMs.
@@ -38,9 +37,6 @@ func (c *Core) unindexNICs(v *vm) {
 func (c *Core) completeNICs(spec *apiv1.VmSpec) error {
 	if err := spec.ValidateNICs(); err != nil {
 		return newInvalidError("VM %q: %v", spec.Name, err)
-	}
-	if len(spec.Nics) > 0 && !c.isFeatureEnabled(feature.NICs) {
-		return newStateError("a VM can have a NIC only once every controller is upgraded; `cluster status` names the others")
 	}
 	for index, nic := range spec.Nics {
 		findOwner := func() string {

@@ -152,9 +152,5 @@ func describeEnd(h *host, report *nodepb.CopyReport) string {
 	case apiv1.GuestState_GUEST_STATE_CRASHED:
 		return fmt.Sprintf("the guest crashed on %s: %s", h.Name, truncateReason(cmp.Or(report.GuestStateDetail, report.Reason)))
 	}
-	reason := fmt.Sprintf("the VM ended on %s: %s", h.Name, truncateReason(report.Reason))
-	if h.hasFirstRelease() {
-		reason += possiblePowerOffSuffix
-	}
-	return reason
+	return fmt.Sprintf("the VM ended on %s: %s", h.Name, truncateReason(report.Reason))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/placement"
 )
 
@@ -25,12 +26,10 @@ func (v *vm) getPlacement() *placement.VM {
 
 // updatePlacement passes the host's current state to the fleet.
 func (c *Core) updatePlacement(h *host) {
-	c.indexRelease(h)
 	wasAvailable := h.load.IsAvailable()
 	c.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
 		IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, Tier: c.getTier(h), Networks: placement.NewNetworkSet(h.Networks),
-		HasFirstRelease: h.hasFirstRelease(),
 	})
 	if h.load.IsAvailable() && !wasAvailable {
 		c.requeueUnplacedVMs()
@@ -88,12 +87,7 @@ func (c *Core) getRestrictions(placed *placement.VM) placement.Restrictions {
 	failures := c.getMoveFailures(v)
 	return placement.Restrictions{
 		AvoidedHosts: v.FailedDestinations, ExcludedHosts: append(v.listCopyHosts(), failures.GetExcludedDestinations()...), IsPinned: failures.GetIsPermanent(),
-		NeedsUpgradedHost: v.needsUpgradedHost(),
 	}
-}
-
-func (v *vm) needsUpgradedHost() bool {
-	return v.IsActive && v.Owner.GrantNumber == v.refusedGrantNumber
 }
 
 // chooseHost returns requestedName if it is set and can take the VM, and otherwise the
@@ -106,7 +100,7 @@ func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string) (*
 		}
 		return h, checkHostCapacity(h, v)
 	}
-	chosen, err := c.fleet.Choose(v.getPlacement(), placement.Restrictions{AvoidedHosts: avoidedNames, ExcludedHosts: v.listCopyHosts(), NeedsUpgradedHost: v.needsUpgradedHost()})
+	chosen, err := c.fleet.Choose(v.getPlacement(), placement.Restrictions{AvoidedHosts: avoidedNames, ExcludedHosts: v.listCopyHosts()})
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +125,7 @@ func (c *Core) updateRollout() {
 
 // parkUnplacedVM queues the VM again when a host gains capacity.
 func (c *Core) parkUnplacedVM(v *vm, reason string) {
-	v.waitReason = reason
+	v.wait = lifecycle.NewWait(lifecycle.WaitForPlacement, reason)
 	if !v.isUnplaced {
 		v.isUnplaced = true
 		c.unplacedVMs = append(c.unplacedVMs, v)

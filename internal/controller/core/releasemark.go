@@ -1,7 +1,6 @@
 package core
 
 import (
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -30,13 +29,12 @@ func (c *Core) updateReleaseMark(h *host) {
 	}
 }
 
-// setReleaseMark does nothing while a controller of an earlier release could drop ReleaseMarkSequence.
 func (c *Core) setReleaseMark(h *host, waveID uint64) {
 	mark := &nodepb.ReleaseMark{WaveId: waveID}
 	if waveID != 0 && h.hasOpenHook() {
 		mark.HookClaimId, mark.HookRunner = h.Maintenance.HookClaimId, h.Maintenance.HookRunner
 	}
-	if h.releaseMark == nil || h.releaseMark.WaveId == waveID && h.releaseMark.HookClaimId == mark.HookClaimId || !c.isFeatureEnabled(feature.SafetyRecords) {
+	if h.releaseMark == nil || h.releaseMark.WaveId == waveID && h.releaseMark.HookClaimId == mark.HookClaimId {
 		return
 	}
 	// The clock orders the marks of records that have diverged.

@@ -161,7 +161,7 @@ func (c *Core) explainStaleness(v *vm) (reason, remedy string) {
 		return fmt.Sprintf("the records were restored, and %s has not reported since and might run the VM", h.Name), describeReturnOrConfirmation(h.Name)
 	}
 	reason = fmt.Sprintf("the VM left %s in a migration that the restored records lack, and %s",
-		v.Owner.GetHost(), cmp.Or(v.waitReason, "a host that they also lack might run it"))
+		v.Owner.GetHost(), cmp.Or(v.wait.Message, "a host that they also lack might run it"))
 	remedy = fmt.Sprintf("`vm stop %s --force` finds that host or records the VM as stopped", v.Spec.Name)
 	if v.Stop == nil {
 		remedy += fmt.Sprintf(", and `vm start %s` finds it or starts the VM", v.Spec.Name)

@@ -220,12 +220,6 @@ func TestBackupFromBeforeAnUpgradeKeepsTheHolderCheck(t *testing.T) {
 	c.setReachable(c.hosts[1], false)
 	c.restoreEtcd(backup)
 	requireRefusal(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "data"}, codes.FailedPrecondition, "host-1 has a grant of the disk")
-
-	for _, s := range c.stores {
-		s.Features = nil
-	}
-	c.restoreEtcd(backup)
-	requireRefusal(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "data"}, codes.FailedPrecondition, "host-1 has not reported")
 }
 
 func TestExportOfOneDiskHidesNoUserOfAnother(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/rpc/vdisk"
 )
@@ -208,7 +209,7 @@ func (c *Core) checkDiskGrants(d *disk, check grantCheck) error {
 	if !isFresh || last.clearedScope < check.scope {
 		return c.startHolderSurvey(d, check, scope)
 	}
-	if min(scope, last.clearedScope) == anyVM && (last.Coverage > segments.NoQuorum || !d.CanBeSurveyed()) {
+	if min(scope, last.clearedScope) == anyVM && last.Coverage > segments.NoQuorum {
 		c.accountForGrants(d, last.Survey)
 	}
 	return nil
@@ -222,11 +223,6 @@ func (c *Core) checkAvailableCoverage(d *disk, check grantCheck) (segments.Cover
 		return max(check.coverage, segments.OneQuorum), nil
 	case c.isExpectingQuorum(d):
 		return 0, newSurveyPendingError(d)
-	case !d.CanBeSurveyed():
-		if h := c.unreportedHost; h != nil && d.IsRestored {
-			return 0, newStateError("the records were restored, and %s has not reported since and might use disk %q; %s", h.Name, d.Name, describeReturnOrConfirmation(h.Name))
-		}
-		return segments.NoQuorum, nil
 	case check.coverage == segments.NoQuorum:
 		if name := d.FindAbsentVoter(); name != "" && d.IsRestored {
 			return 0, newStateError("the records were restored, and only its replicas know who uses disk %q: no segment has a quorum; start store node %s, or run `store confirm-down %[2]s`", d.Name, name)
@@ -399,9 +395,6 @@ func (c *Core) checkUnknownVMs(diskID uint64, minGrantNumber uint32) error {
 // accountForGrants makes the record cover the grants of a survey whose holders have all answered.
 func (c *Core) accountForGrants(d *disk, survey *segments.Survey) {
 	d.grantAccount = grantAccount{accountedCoverage: survey.Coverage, isProvisional: c.storage.DescribeGenerationWait(d.Disk) != ""}
-	if !d.CanBeSurveyed() {
-		d.accountedCoverage = segments.AllQuorums
-	}
 	highestNumber := min(survey.HighestGrantNumber, maxReportedGrantNumber)
 	if highestNumber <= d.getLastGrantNumber() && !d.IsRestored && d.RecordedGrantNumber == nil {
 		return
@@ -419,7 +412,7 @@ func (c *Core) accountForGrants(d *disk, survey *segments.Survey) {
 func (c *Core) isAwaitingHolders(v *vm, check grantCheck) bool {
 	err := c.checkGrants(check, v.disks...)
 	if err != nil {
-		v.waitReason = status.Convert(err).Message()
+		v.wait = lifecycle.NewWait(lifecycle.WaitForGrants, status.Convert(err).Message())
 		c.scheduleReconcile(v, c.clock.Now().Add(c.getHolderRetryInterval(v)))
 	}
 	return err != nil
@@ -431,7 +424,7 @@ func (c *Core) isAwaitingMigrationGrant(v *vm) bool {
 		return true
 	}
 	if v.isOwnerSuperseded() {
-		v.waitReason = "a later grant has superseded the copy on " + v.Owner.Host
+		v.wait = lifecycle.NewWait(lifecycle.WaitForGrants, "a later grant has superseded the copy on "+v.Owner.Host)
 		c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 	}
 	return v.isOwnerSuperseded()

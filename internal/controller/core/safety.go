@@ -52,8 +52,6 @@ func (c *Core) findUnsafeCause(h *host) func() string {
 		cause = "it has rebooted, and " + c.describeOpenHook(h)
 	case h.WaveId != 0:
 		cause = fmt.Sprintf("wave or drain %s has not released it yet", formatID(h.WaveId))
-	case c.hasUnknownMachine(h):
-		cause = fmt.Sprintf(unknownMachineReason+"only a wave or `host drain %s` releases it", h.Name)
 	case c.needsRelease(h):
 		cause = fmt.Sprintf("its machine also runs a store node or a controller, so only a wave or `host drain %s` releases it", h.Name)
 	default:
@@ -65,7 +63,7 @@ func (c *Core) findUnsafeCause(h *host) func() string {
 // needsRelease reports whether other decisions must know that the host's machine may go down.
 func (c *Core) needsRelease(h *host) bool {
 	stores, controllers := c.listMachineNodes(h)
-	return len(stores)+len(controllers) > 0 || c.hasUnknownMachine(h)
+	return len(stores)+len(controllers) > 0
 }
 
 // isReturning reports whether the wave may uncordon the host without waiting for another reboot or acknowledgement.
@@ -98,9 +96,6 @@ func (c *Core) findReleaseCause(h *host) string {
 		if c.isWarm && !c.hasConnectedNode(h) {
 			return ""
 		}
-	}
-	if released := c.findConflictingRelease(h); released != nil {
-		return describeConflictingRelease(released)
 	}
 	return c.findMachineCause(h, c.isMachineReleased)
 }

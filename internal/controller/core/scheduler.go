@@ -27,8 +27,6 @@ type schedulerState struct {
 	hostsByMachine map[string][]*host
 	hostlessByName map[string]*host
 	waves          btree.Map[uint64, *wave]
-	// releaseCandidates include every released host, for as long as a machine can be unknown.
-	releaseCandidates []*host
 	// fleetLimitedWaves wait for Config.MaxMigrations.
 	fleetLimitedWaves []*wave
 	waveQueue         workqueue.Queue[*wave]
@@ -62,8 +60,6 @@ type vmSchedule struct {
 	group *group
 	// recoveryTime is when HasGuestCrashed ends unless the owner reports a crash again, or zero.
 	recoveryTime time.Time
-	// refusedGrantNumber is that of the last copy that a host of release 58714f6 has refused permanently, or zero.
-	refusedGrantNumber uint32
 	// isUnplaced is set while it is in unplacedVMs.
 	isUnplaced bool
 	// isLimited is set while only a cap or its group's budget keeps it from moving.

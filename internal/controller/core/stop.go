@@ -8,11 +8,9 @@ import (
 
 	"cmp"
 	"fmt"
-	"strings"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 )
 
 const (
@@ -52,12 +50,12 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 	})
 	return c.newVMQuery(vmID, request.Wait, func(v *vm) (bool, error) {
 		switch {
-		case request.Restart && v.Stop == nil && (!v.mayRun() || v.getStopFailure() == ""):
+		case request.Restart && v.Stop == nil && (!v.mayRun() || v.StopFailure == ""):
 			return checkStarted(v)
 		case request.Restart && v.Stop == nil:
-			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; %s; `vm reboot %[1]s --force` kills and boots it", request.Name, v.getStopFailure(), c.describeLatePowerOff(v))
+			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; %s; `vm reboot %[1]s --force` kills and boots it", request.Name, v.StopFailure, c.describeLatePowerOff(v))
 		case v.Stop == nil && v.mayRun():
-			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.getStopFailure(), "it was started again"), request.Name)
+			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.StopFailure, "it was started again"), request.Name)
 		case v.Stop == nil && v.StopFailure == stopWithdrawnReason:
 			return false, status.Errorf(codes.Aborted, "the guest of VM %q has ended, but %s", request.Name, stopWithdrawnReason)
 		case v.Stop != nil && c.clock.IsDeadlineReached(deadline.Add(stopReplyDelay)):
@@ -72,14 +70,6 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 
 // mayRun is also true in a handoff, between the source's release and the destination's first report.
 func (v *vm) mayRun() bool { return v.IsActive || v.attempt != nil }
-
-// getStopFailure returns why the current boot has outlasted its last stop, or "".
-func (v *vm) getStopFailure() string {
-	if strings.HasPrefix(v.Reason, stopFailurePrefix) {
-		return v.Reason // Release 1396873 sets no other field.
-	}
-	return v.StopFailure
-}
 
 // withdrawStop ends v.Stop while the VM runs. A command that waits for the stop fails with reason.
 func (c *Core) withdrawStop(v *vm, reason string) {
@@ -117,7 +107,7 @@ func (c *Core) checkRestart(v *vm) error {
 			return status.Errorf(codes.ResourceExhausted, "VM %q could not start again, since its host %s is cordoned: %v", v.Spec.Name, owner.Name, err)
 		}
 	}
-	return c.checkFeature(feature.Records3, "`vm reboot`")
+	return nil
 }
 
 func (c *Core) requestStop(v *vm) *record.StopRequest {

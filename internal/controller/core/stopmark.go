@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/rpc/vdisk"
 )
@@ -58,9 +59,9 @@ func (c *Core) isAwaitingStopMark(v *vm) bool {
 	}
 	switch {
 	case isInProgress:
-		v.waitReason = pendingMarkReason
+		v.wait = lifecycle.NewWait(lifecycle.WaitForStopMark, pendingMarkReason)
 	case v.Stop.RequiresMark && slices.ContainsFunc(v.disks, c.isMarkAwaitingQuorum):
-		v.waitReason = unmarkedStopReason
+		v.wait = lifecycle.NewWait(lifecycle.WaitForStopMarkQuorum, unmarkedStopReason)
 	default:
 		return false
 	}
@@ -78,8 +79,8 @@ func (c *Core) waitForPowerOffMark(v *vm) {
 	if !slices.ContainsFunc(v.disks, (*disk).MayRegainCoverage) {
 		return
 	}
-	if v.waitReason = pendingMarkReason; slices.ContainsFunc(v.disks, c.isMarkAwaitingQuorum) {
-		v.waitReason = unmarkedStopReason
+	if v.wait = lifecycle.NewWait(lifecycle.WaitForStopMark, pendingMarkReason); slices.ContainsFunc(v.disks, c.isMarkAwaitingQuorum) {
+		v.wait = lifecycle.NewWait(lifecycle.WaitForStopMarkQuorum, unmarkedStopReason)
 	}
 	c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 }

@@ -9,7 +9,6 @@ import (
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
@@ -91,10 +90,6 @@ func (e storageEnvironment) NotifyDisk(diskID uint64, hasNewConfiguration bool) 
 
 func (e storageEnvironment) HasGrantEnded(diskID uint64, grantNumber uint32) bool {
 	return e.c.hasGrantEnded(e.c.disks[diskID], grantNumber)
-}
-
-func (e storageEnvironment) HasJointConfigurations() bool {
-	return e.c.isFeatureEnabled(feature.JointConfigurations)
 }
 
 func (e storageEnvironment) IsMachineUnderMaintenance(machine *nodepb.Origin) bool {

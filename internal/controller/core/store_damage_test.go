@@ -1,8 +1,6 @@
 package core_test
 
 import (
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -76,18 +73,6 @@ func TestLearnerThatWaitsForAVoterNamesTheCommandThatEndsTheWait(t *testing.T) {
 	c.stores[3].DamagedBlockCount = 1
 	mustCall(c, (*core.Core).AbandonStore, &apiv1.AbandonStoreRequest{Name: "store-0"})
 	c.waitForRemoval("store-0")
-}
-
-func TestWaitForAFormerReplicaOfAnEarlierReleaseNamesTheUpgrade(t *testing.T) {
-	c := newClusterWithLostBlock(t)
-	c.stores[0].Features = slices.DeleteFunc(c.stores[0].Features, func(name string) bool { return name == feature.SafetyRecords.Name })
-	c.stores[0].Start()
-	c.waitUntil("the store names the upgrade", func() bool { return strings.Contains(c.getStore("store-0").Problem, "upgrade that node") })
-	require.Equal(t, 1, c.stores[0].GetReplicaCount())
-	c.stores[0].Kill()
-	c.stores[0].Features = feature.ListNames()
-	c.stores[0].Start()
-	c.waitUntil("store-0 is empty", func() bool { return c.stores[0].GetReplicaCount() == 0 })
 }
 
 func TestAbandonedVoterIsAnnouncedToADamagedOneUntilItReturns(t *testing.T) {

@@ -2,12 +2,10 @@ package core_test
 
 import (
 	"maps"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -110,31 +108,6 @@ func TestRestoredControllerFindsADiskWhoseMembersWereAllReplaced(t *testing.T) {
 	c.restoreEtcd(backup)
 	c.waitForRedundancy()
 	require.Equal(t, []string{"store-3", "store-4", "store-5"}, c.getDisk("disk-0").Stores)
-}
-
-func TestRepairWorksBeforeEveryNodeIsUpgraded(t *testing.T) {
-	c := newCluster(t, 1, 1, 5)
-	c.createDisks(5)
-	old, features := c.stores[4], c.stores[4].Features
-	old.Features = nil
-	c.disconnectStore(old)
-	c.sleep(time.Second)
-	maps.DeleteFunc(c.etcd, func(key string, _ []byte) bool { return strings.HasPrefix(key, "feature/") })
-	c.restartController(0)
-	requireRefusal(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-2"}, codes.FailedPrecondition, "finish the upgrade")
-
-	c.stores[0].Wipe()
-	c.stores[0].Start()
-	c.waitForRedundancy()
-	c.stores[1].Kill()
-	c.waitForRedundancy()
-	require.EqualValues(t, 3, c.getSegment("disk-0").Version, "each replacement takes one version")
-
-	old.Features = features
-	c.disconnectStore(old)
-	c.sleep(time.Second)
-	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-2"})
-	c.waitForRemoval("store-2")
 }
 
 func TestMembershipConvergesAfterRandomFaults(t *testing.T) {

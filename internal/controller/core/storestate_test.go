@@ -10,7 +10,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
@@ -142,19 +141,4 @@ func TestPositionsOfACopyThatEndsBeforeItsFirstReportAreKept(t *testing.T) {
 	})
 	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true})
 	require.Equal(t, []uint64{20, 20, 20}, listLogPositions(diskID, c.grantDisk("vm-0").ExactStoreState))
-}
-
-func TestOldUserGetsInexactPositionsOnlyOfOldStores(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	created := c.createVM("vm", "")
-	diskID := created.Spec.Disks[0].Id
-	c.exitGuestWithState(created, c.encodeMemberState(diskID, created.GrantNumber, 10))
-	require.Equal(t, []uint64{10, 10, 10}, listLogPositions(diskID, c.grantDisk("vm-0").GetPreviousStoreState()))
-	require.Empty(t, listLogPositions(diskID, c.grantDisk("vm-0").GetPreviousStoreState()))
-
-	c.stores[0].Kill()
-	c.stores[0].Features = []string{feature.JointConfigurations.Name}
-	c.stores[0].Start()
-	c.sleep(5 * time.Second)
-	require.Equal(t, []uint64{10}, listLogPositions(diskID, c.startAndDropCommand(created.Host).Disks[0].PreviousStoreState))
 }

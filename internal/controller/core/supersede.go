@@ -1,16 +1,13 @@
 package core
 
-import "drainless/internal/rpc/feature"
-
 // An attempt is open until its destination holds the disks, which a host without the store
 // never does. A request to move the VM on therefore ends the attempt.
 
 // canSupersedeAttempt reports whether the open attempt waits only for the fence of a destination whose disks have stalled.
-// An earlier leader would ignore UnfencedSources, and report the source safe.
 func (c *Core) canSupersedeAttempt(v *vm) bool {
 	a, report := v.attempt, c.getOwnerReport(v)
 	return a != nil && v.Stop == nil && a.isSourceSettled() && a.stored.HasArrived && !a.stored.IsHeld &&
-		report.GetAttemptId() == a.Id && report.State == copyRunning && !report.IsHeld && report.DiskStallReason != "" && c.isFeatureEnabled(feature.SafetyRecords)
+		report.GetAttemptId() == a.Id && report.State == copyRunning && !report.IsHeld && report.DiskStallReason != ""
 }
 
 // supersedeAttempt requires canSupersedeAttempt.

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,8 +9,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 )
 
 // newClusterWithUnheldVM has moved "vm" from host-0 to host-1, which cannot hold its disks.
@@ -71,15 +68,6 @@ func TestSupersededMigrationReportsThatTheVMHasMoved(t *testing.T) {
 	request := &apiv1.MigrateVmRequest{Name: "vm", Destination: "host-1", RequestId: c.getLastMigration().RequestId, Wait: true}
 	c.drainHosts(1, "host-1")
 	requireRefusal(c, (*core.Core).MigrateVM, request, codes.Aborted, "was superseded: the VM has moved to host-1")
-}
-
-func TestNoAttemptIsSupersededWhileAnEarlierControllerMayLead(t *testing.T) {
-	c := newClusterWithUnheldVM(t, 2)
-	c.config.Features = slices.DeleteFunc(feature.List(), func(f feature.Feature) bool { return f.Name == feature.SafetyRecords.Name })
-	delete(c.etcd, (&record.Feature{Name: feature.SafetyRecords.Name}).GetKey())
-	c.restartController(0)
-	c.sleep(10 * time.Second)
-	requireRefusal(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm"}, codes.FailedPrecondition, "already migrating")
 }
 
 func TestFailedMigrationOfAStalledVMReportsTheAttemptsReason(t *testing.T) {

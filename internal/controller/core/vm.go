@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/workqueue"
@@ -63,8 +64,8 @@ type vm struct {
 	// alarm queues it, and retryTime is the end of its backoff.
 	alarm     timers.Alarm
 	retryTime time.Time
-	// waitReason says why a start or a move cannot begin now.
-	waitReason string
+	// wait says why a start or a move cannot begin now.
+	wait lifecycle.Wait
 	// placementDeadline is zero unless a move is waiting for a destination.
 	placementDeadline time.Time
 	restarts          restartBackoff
@@ -129,8 +130,6 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	}
 	if c.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber {
 		c.saveCopyStates(v, h, report)
-		// An agent of release 58714f6 reports a power-off as it does the crash of a VMM.
-		v.NeedsManualStart = v.NeedsManualStart || h.hasFirstRelease() && v.Stop == nil && v.Start == nil
 		c.endOwner(v, describeEnd(h, report), report.GuestState != apiv1.GuestState_GUEST_STATE_POWERED_OFF)
 		if !v.IsLost && v.Stop == nil {
 			c.handlePowerOff(v)
@@ -146,7 +145,7 @@ func (c *Core) reconcileVM(v *vm) {
 		c.reconcileUnknownVM(v)
 		return
 	}
-	v.waitReason, v.isLimited = "", false
+	v.wait, v.isLimited = lifecycle.Wait{}, false
 	c.reconcileOwnership(v)
 	c.updateStaleness(v)
 	c.applyUnrecordedStop(v)
@@ -275,7 +274,6 @@ func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nod
 			diskAssignment.EndedGrants = d.EndedGrants
 		}
 		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
-			diskAssignment.PreviousStoreState = d.BuildPreviousState(holder.GrantNumber)
 			diskAssignment.MergedStoreState, diskAssignment.ExactStoreState = d.StoreState, d.BuildExactState(holder.GrantNumber)
 		}
 		diskAssignment.Segments = c.storage.SignConfigurations(d.Disk, 0)

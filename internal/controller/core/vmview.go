@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 )
 
@@ -30,7 +30,7 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 	if h := c.getShownHost(v); h != nil && !h.isConnected() {
 		return h.Name + " is disconnected and might run the VM", describeReturnOrConfirmation(h.Name)
 	}
-	if v.waitReason != "" && v.Start.GetTarget() != nil {
+	if v.wait.Reason != lifecycle.NotWaiting && v.Start.GetTarget() != nil {
 		for _, name := range v.Start.RequiredHosts {
 			if h := c.hosts[name]; h != nil && !h.isConnected() && !h.IsConfirmedDown {
 				return name + " is disconnected and might run the VM", describeReturnOrConfirmation(name)
@@ -39,7 +39,7 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 	}
 	diskWait := c.describeDiskWait(v)
 	switch state, condition := v.getCondition(); {
-	case v.waitReason == unmarkedStopReason:
+	case v.wait.Reason == lifecycle.WaitForStopMarkQuorum:
 		for _, d := range v.disks {
 			diskWait = cmp.Or(diskWait, c.storage.DescribeGenerationWait(d.Disk))
 		}
@@ -62,21 +62,18 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 	case condition != "":
 		return condition, ""
 	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.NeedsManualStart:
-		if reason = v.Reason; !strings.HasSuffix(reason, possiblePowerOffSuffix) {
-			reason += "; " + outdatedRecordReason
-		}
-		return reason, fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
-	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.waitReason == "":
+		return v.Reason + "; " + outdatedRecordReason, fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
+	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.wait.Reason == lifecycle.NotWaiting:
 		remedy = fmt.Sprintf("it restarts by itself in %s, or at once with `vm start %s`", v.restarts.nextTime.Sub(c.clock.Now()).Round(time.Second), v.Spec.Name)
 	case state == apiv1.VmState_VM_STATE_LOST:
 		remedy = fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
 	}
-	return cmp.Or(v.waitReason, v.Reason), remedy
+	return cmp.Or(v.wait.Message, v.Reason), remedy
 }
 
 // getCondition returns the state to show and, if the owner reports that the guest is not working, why.
 func (v *vm) getCondition() (state apiv1.VmState, reason string) {
-	if v.waitReason == pendingMarkReason || v.waitReason == unmarkedStopReason {
+	if v.wait.Reason == lifecycle.WaitForStopMark || v.wait.Reason == lifecycle.WaitForStopMarkQuorum {
 		return apiv1.VmState_VM_STATE_STOPPING, ""
 	}
 	index := slices.IndexFunc(v.reporters, func(h *host) bool { return h.Name == v.Owner.GetHost() })

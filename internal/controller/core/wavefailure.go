@@ -91,9 +91,6 @@ func (c *Core) attributeFailure(v *vm, a *attempt) {
 		v.FailedDestinations = append(removeItem(v.FailedDestinations, a.Destination), a.Destination)
 		v.FailedDestinations = slices.Delete(v.FailedDestinations, 0, max(0, len(v.FailedDestinations)-avoidedDestinationCount))
 		c.countDestinationFailure(a)
-		if isPermanent && a.destination.hasFirstRelease() {
-			v.refusedGrantNumber = v.Owner.GrantNumber
-		}
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -89,7 +88,7 @@ func (c *Core) advanceHealthCheck(member *waveHost) {
 		return
 	}
 	if probe.session != h.session {
-		*probe = healthProbe{session: h.session, hasPassed: !h.supports(feature.HealthCheck)}
+		*probe = healthProbe{session: h.session}
 	}
 	switch {
 	case probe.hasPassed:

@@ -257,22 +257,6 @@ func TestMoveIsNotRepeatedAfterAPermanentFailure(t *testing.T) {
 	}
 }
 
-func TestVMThatTheFirstReleaseRefusesMovesToAnUpgradedHost(t *testing.T) {
-	c := newCluster(t, 1, 30, 3)
-	c.createVM("vm", "host-0")
-	c.createVMs(2, "host-1")
-	for _, h := range c.hosts[2:] {
-		h.OmitsFeatures, h.LaunchError = true, &handoff.AttemptError{Side: handoff.SideDestination, IsPermanent: true, Err: errors.New("no panic device")}
-	}
-	c.restartController(0)
-	c.cordonHosts("host-1")
-	drainID := c.drainHosts(1, "host-0")
-	c.sleep(time.Minute)
-	require.Contains(t, c.getVM("vm").Reason, "has release 58714f6")
-	c.uncordonHosts("host-1")
-	require.EqualValues(t, 1, c.waitForDrain(drainID).FailedCount)
-}
-
 func TestSingleStageEndsOnlyAfterAVMHasProvenItsPatch(t *testing.T) {
 	for _, hasBadPatch := range []bool{false, true} {
 		c := newFilledCluster(t, 4)

@@ -6,6 +6,7 @@
 package feature
 
 import (
+	"fmt"
 	"slices"
 
 	"drainless/internal/rpc/pki"
@@ -54,3 +55,11 @@ var SafetyRecords = Define("safety-records")
 
 // Records4 allows the records and fields of format version 4, which a controller of release e5a5bb6 would refuse, ignore or drop.
 var Records4 = Define("controller-records-4")
+
+// CheckVersion returns an error if node, which reports names, is older than the oldest release that this one can run beside.
+func CheckVersion(node pki.Identity, names []string) error {
+	if slices.Contains(names, SafetyRecords.Name) {
+		return nil
+	}
+	return fmt.Errorf("%s %s has a release before e5a5bb6; upgrade every node to e5a5bb6 first, and then to this release", node.Role, node.Name)
+}

@@ -19,9 +19,7 @@ import (
 // Host is a simulated host with its agent.
 type Host struct {
 	Networks []string
-	// OmitsFeatures makes its Hello that of release 58714f6.
-	OmitsFeatures bool
-	Name          string
+	Name     string
 	// MemoryBytes, CPUCount, FailureDomain and Labels go into its next Hello.
 	FailureDomain string
 	MemoryBytes   uint64
@@ -191,11 +189,7 @@ func (h *Host) FindDependent() error {
 func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	h.link = link
 	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: fmt.Sprint(h.Name, ":", h.HandoffPort), MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks, Origin: h.Origin}
-	if h.OmitsFeatures {
-		hello.Features = nil
-	} else {
-		hello.ReleaseMark = cmp.Or(h.releaseMark, &nodepb.ReleaseMark{})
-	}
+	hello.ReleaseMark = cmp.Or(h.releaseMark, &nodepb.ReleaseMark{})
 	hello.UptimeNs = max(int64(h.world.now.Sub(h.bootTime)), 1)
 	for _, v := range h.vms.Values() {
 		v.machine.AddToHello(hello)

@@ -3,7 +3,6 @@ package simhost
 import (
 	"slices"
 
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -55,7 +54,7 @@ func (s *Store) searchFormerReplicas(sets []*nodepb.FormerReplicaSet) (reports [
 	isUnsearchable := func(former *nodepb.FormerReplica) bool {
 		store := s.world.GetStore(former.Store)
 		return former.Address == "" || slices.Contains(s.UnreachableStores, former.Store) ||
-			former.Incarnation != 0 && former.Incarnation != store.GetIncarnation() || !slices.Contains(store.Features, feature.SafetyRecords.Name)
+			former.Incarnation != 0 && former.Incarnation != store.GetIncarnation()
 	}
 	for _, set := range sets {
 		if !slices.ContainsFunc(set.Replicas, isUnsearchable) {

@@ -40,7 +40,6 @@ const (
 	causeNetwork
 	causeGroup
 	causeExclusion
-	causeRelease
 	causeOtherVMs
 )
 
@@ -64,8 +63,6 @@ func (e *Error) Error() string {
 		return fmt.Sprintf("every host with %s of free memory has a VM of group %s", size, spec.Group)
 	case causeExclusion:
 		return fmt.Sprintf("every host with %s of free memory has refused the VM or still has an earlier copy of it", size)
-	case causeRelease:
-		return "every host that could take the VM has release 58714f6, which has refused it; upgrade one"
 	case causeOtherVMs:
 		return fmt.Sprintf("no %s has %s of free memory beside the other VMs that must move", hosts, size)
 	default:
@@ -106,8 +103,6 @@ func (r *request) checkHost(h *Host) (errorCause, bool) {
 		return causeNetwork, false
 	case slices.Contains(r.peerHosts, h):
 		return causeGroup, false
-	case r.NeedsUpgradedHost && h.HasFirstRelease:
-		return causeRelease, false
 	}
 	return causeExclusion, !r.ExcludesHost(h)
 }

@@ -43,7 +43,6 @@ type Properties struct {
 	MemoryBytes               uint64
 	CPUCount                  uint32
 	IsConnected, IsCordoned   bool
-	HasFirstRelease           bool
 	Tier                      Tier
 	Networks                  NetworkSet
 }
@@ -79,13 +78,11 @@ type Restrictions struct {
 	AvoidedHosts, ExcludedHosts []string
 	// IsPinned leaves the VM out of evacuations.
 	IsPinned bool
-	// NeedsUpgradedHost excludes the hosts with HasFirstRelease.
-	NeedsUpgradedHost bool
 }
 
 // ExcludesHost reports whether the VM must not move to h.
 func (r *Restrictions) ExcludesHost(h *Host) bool {
-	return r.NeedsUpgradedHost && h.HasFirstRelease || slices.Contains(r.ExcludedHosts, h.Name)
+	return slices.Contains(r.ExcludedHosts, h.Name)
 }
 
 // Fleet indexes the hosts that can take a VM.

@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -114,10 +113,8 @@ func (m *Manager) reconcileDamage(g *group) {
 		for _, former := range set.Replicas {
 			s := m.GetOrAddStore(former.Store)
 			isReplaced := s.isPresent() && s.Position.GetIncarnation() != former.Incarnation
-			// The search came with the release of feature.SafetyRecords.
-			isOutdated := former.Address != "" && !slices.Contains(s.Features, feature.SafetyRecords.Name)
-			if g.awaitedFormerStore == "" || former.Address == "" || isOutdated || isReplaced {
-				g.awaitedFormerStore, g.isFormerStoreOutdated, g.isFormerDirectoryReplaced = former.Store, isOutdated, isReplaced
+			if g.awaitedFormerStore == "" || former.Address == "" || isReplaced {
+				g.awaitedFormerStore, g.isFormerDirectoryReplaced = former.Store, isReplaced
 			}
 		}
 		if r.isCurrent() && r.reportedVersion == g.Version && r.sentFormerSetID != set.Id {
@@ -202,8 +199,6 @@ func (g *group) describeFormerWait() string {
 	switch {
 	case g.isFormerDirectoryReplaced:
 		remedy = "its data directory was rolled back or replaced, so restart that node with the previous one, or"
-	case g.isFormerStoreOutdated:
-		remedy = "its release cannot be searched, so upgrade that node, or stop it and"
 	case g.Learner.GetStore() == g.awaitedFormerStore && g.replicas[learnerIndex].isCurrent():
 		remedy = "it is searched once it votes again, so wait for its copy, or stop it and"
 	}
@@ -269,7 +264,7 @@ func (m *Manager) abandonReplacedVoters(s *Store) bool {
 // abandonFormerReplicas stops waiting for the replaced replicas of s. They are still searched if s returns.
 func (m *Manager) abandonFormerReplicas(s *Store) error {
 	if s.isPresent() {
-		return fmt.Errorf("store node %q is connected, so its data can be read (after an upgrade, if it runs an earlier release); stop it first", s.Name)
+		return fmt.Errorf("store node %q is connected, so its data can be read; stop it first", s.Name)
 	}
 	for _, g := range m.listGroupsLeftBy(s) {
 		m.addReplacedCounts(g, -1)

@@ -28,8 +28,6 @@ type group struct {
 	formerReplicas []formerReplica
 	// awaitedFormerStore is not empty while a former replica may have a block that a member lacks.
 	awaitedFormerStore string
-	// isFormerStoreOutdated is true if that store is connected, but its release cannot be searched.
-	isFormerStoreOutdated bool
 	// isFormerDirectoryReplaced is true if that store is connected with another incarnation than the replica's.
 	isFormerDirectoryReplaced bool
 	// liveBytes is the data of a complete replica.
@@ -57,10 +55,10 @@ type replica struct {
 
 // replicaState is what the current session of a member's store has shown.
 type replicaState struct {
-	hasVote, isCopied, isBehind, hasPromise, hasAcceptance bool
-	reportedVersion, sentVersion, awaitedGrantNumber       uint32
-	unreachableMembers, membersWithoutHost                 uint32
-	isUnreachableFromHost                                  bool
+	hasVote, isCopied, isBehind, hasAcceptance       bool
+	reportedVersion, sentVersion, awaitedGrantNumber uint32
+	unreachableMembers, membersWithoutHost           uint32
+	isUnreachableFromHost                            bool
 	damageState
 	verificationState
 }
@@ -306,7 +304,7 @@ func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) 
 		r.reportedVersion, r.awaitedGrantNumber = report.ConfigurationVersion, report.AwaitedGrantNumber
 		// A report from before the store rejoined describes its previous replica.
 		r.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
-		r.isCopied, r.isBehind, r.hasPromise = report.IsCopied, report.IsBehind, report.PromisedBallot != 0
+		r.isCopied, r.isBehind = report.IsCopied, report.IsBehind
 		r.hasAcceptance, r.isUnverified, r.isOutOfSpace = report.AcceptedBallot != 0, report.IsUnverified, report.IsOutOfSpace
 		r.unreachableMembers, r.isUnreachableFromHost = report.UnreachableMembers, report.IsUnreachableFromHost
 		r.membersWithoutHost = report.MembersWithoutHost
@@ -409,7 +407,7 @@ func (g *group) describeOwnerWait() string {
 	}
 	for _, r := range g.getVoters() {
 		if r.awaitedGrantNumber != 0 && isCopying {
-			return fmt.Sprintf("%s has restarted, and serves no copy of disk %q until the disk's host has checked it; reconnect that host, upgrade it if it has release 58714f6 or, if it is down, run `host confirm-down`",
+			return fmt.Sprintf("%s has restarted, and serves no copy of disk %q until the disk's host has checked it; reconnect that host or, if it is down, run `host confirm-down`",
 				r.store.Name, g.disk.Name)
 		}
 	}

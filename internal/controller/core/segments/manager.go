@@ -44,8 +44,6 @@ type Environment interface {
 	IsDiskUnusedSince(diskID uint64, grantNumber uint32) bool
 	// IsDiskDeleted reports whether there is proof that the disk was deleted.
 	IsDiskDeleted(diskID uint64) bool
-	// HasJointConfigurations reports whether every live node supports learners and Paxos.
-	HasJointConfigurations() bool
 	IsMachineUnderMaintenance(machine *nodepb.Origin) bool
 	// IsMachineReleased reports whether the machine is safe to reboot, for however long it has been.
 	IsMachineReleased(machine *nodepb.Origin) bool
@@ -144,13 +142,6 @@ func (m *Manager) ReconcileNext() bool {
 		return false
 	}
 	return true
-}
-
-// QueueAllGroups follows a change of the Environment's features.
-func (m *Manager) QueueAllGroups() {
-	for _, s := range m.stores.Values() {
-		m.queueGroupsOf(s)
-	}
 }
 
 func (m *Manager) queueGroup(g *group) {

@@ -1,7 +1,6 @@
 package segments
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,14 +17,6 @@ func (m *Manager) advanceMembership(g *group) {
 	g.checkVoters()
 	if g.election != nil {
 		m.advanceElection(g)
-		return
-	}
-	// After a restore of a backup from before the feature, the members show that it was enabled.
-	isJoint := m.config.HasJointConfigurations() || g.Learner != nil || g.countVoters(func(r *replica) bool { return r.hasPromise }) > 0
-	if !isJoint {
-		if next := m.chooseDirectSuccessor(g); next != nil {
-			m.setConfiguration(g, next)
-		}
 		return
 	}
 	if g.countVoters((*replica).isVoting) < vdisk.Quorum {
@@ -56,7 +47,7 @@ func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 		if next := m.chooseEndOfMove(g); next != nil {
 			return next
 		}
-	} else if slot, target := m.chooseMove(g, true); target != nil {
+	} else if slot, target := m.chooseMove(g); target != nil {
 		next := g.newSuccessor()
 		next.Learner, next.LearnerSlot = target.newMember(next.Version), uint32(slot)
 		return next
@@ -66,36 +57,6 @@ func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 		return g.newIdenticalSuccessor()
 	}
 	return g.chooseAddressChange()
-}
-
-// chooseDirectSuccessor is chooseSuccessor while some node lacks joint configurations. The new
-// member replaces the old one at once, so this is only for a member that no longer votes.
-func (m *Manager) chooseDirectSuccessor(g *group) *record.Segment {
-	slot, target := m.chooseMove(g, false)
-	if target == nil {
-		return cmp.Or(g.chooseRetiredSource(), g.chooseAddressChange())
-	}
-	next := g.newSuccessor()
-	next.Members[slot] = target.newMember(next.Version)
-	return next
-}
-
-// chooseRetiredSource returns nil unless a voter is lost during a replacement that release 58714f6 began.
-// The result lets nodes of that release copy from the replaced member instead.
-func (g *group) chooseRetiredSource() *record.Segment {
-	if g.Retired == nil || g.IsRetiredSource || g.countVoters((*replica).isVoting) != 1 {
-		return nil
-	}
-	isRebuilding := func(r *replica) bool {
-		return r.getMember().JoinedVersion == g.RetiredVersion && r.isCurrent() && r.reportedVersion == g.Version && !r.hasVote
-	}
-	isLost := func(r *replica) bool { return r.store.isDead || r.store.isPresent() && !r.isCurrent() }
-	if g.countVoters(isRebuilding) == 0 || g.countVoters(isLost) == 0 {
-		return nil
-	}
-	next := g.newSuccessor()
-	next.Retired, next.RetiredVersion, next.IsRetiredSource = g.Retired, g.RetiredVersion, true
-	return next
 }
 
 // chooseEndOfMove returns the promotion or the abandonment of the learner, or nil.
@@ -162,7 +123,7 @@ func (m *Manager) shouldAbandonMove(g *group) bool {
 
 // chooseMove returns a slot whose voter is to be replaced and the store to replace it with, or a nil store.
 // The other two must vote: they are the sources, and no request then depends on the new member.
-func (m *Manager) chooseMove(g *group, mayReplaceVoter bool) (slot int, target *Store) {
+func (m *Manager) chooseMove(g *group) (slot int, target *Store) {
 	for slot := vdisk.ReplicaCount - 1; slot >= 0; slot-- {
 		r := &g.replicas[slot]
 		s := r.store
@@ -174,7 +135,7 @@ func (m *Manager) chooseMove(g *group, mayReplaceVoter bool) (slot int, target *
 		}
 		isLost := s.isPresent() && !r.isCurrent()
 		mustLeave := s.isDead || s.hasDeletedDisk(g.disk) || s.IsRemoved || s.isFailing || g.findDomainPeer(slot) != nil || g.liveBytes > 0 && m.needsEviction(s)
-		if mustLeave && (mayReplaceVoter || isLost || m.isAbsent(s)) {
+		if mustLeave {
 			target = m.chooseTarget(g, slot)
 		}
 		if target == nil && isLost && !s.hasDeletedDisk(g.disk) {
@@ -191,10 +152,6 @@ func (m *Manager) chooseMove(g *group, mayReplaceVoter bool) (slot int, target *
 		}
 	}
 	return 0, nil
-}
-
-func (m *Manager) isAbsent(s *Store) bool {
-	return !s.isPresent() && m.getTimeSince(s.absenceTime) >= reconnectTimeout
 }
 
 // chooseAddressChange returns a successor with the new address of one member, or nil.

@@ -52,9 +52,6 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 	if missingBytes := m.estimateRemovalShortfall(s, targets); missingBytes > 0 {
 		return fmt.Sprintf("its replicas exceed the free space that moves may use on the other store nodes by about %d bytes; add a store node first", missingBytes)
 	}
-	if s.isPresent() && !m.config.HasJointConfigurations() {
-		return "its replicas cannot be copied before they are replaced until every node is upgraded, as `cluster status` shows; finish the upgrade, or stop the node first"
-	}
 	return ""
 }
 
@@ -192,24 +189,6 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 		}
 	}
 	return ""
-}
-
-// FindRequiredStore returns a store that isCandidate accepts and that may not stop, with its FindOutageCause, or nil.
-func (m *Manager) FindRequiredStore(isCandidate func(*Store) bool) (*Store, string) {
-	stores := m.stores.Values()
-	isStopping := func(s *Store) bool { return s.IsInService() && (m.isInMaintenance(s) || m.isSilent(s)) }
-	if m.counts.DegradedSegments == 0 && !slices.ContainsFunc(stores, isStopping) {
-		return nil, ""
-	}
-	for _, s := range stores {
-		if !isCandidate(s) {
-			continue
-		}
-		if cause := m.FindOutageCause(s, func(*Store) bool { return false }); cause != "" {
-			return s, cause
-		}
-	}
-	return nil, ""
 }
 
 // FindSharedQuorum describes a segment that has no quorum without the named stores, however healthy the others are, or returns "".

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -103,9 +102,6 @@ func (m *Manager) startSurvey(survey *Survey, stopGrantNumber uint32) {
 	}
 	isAsked := map[*Store]bool{}
 	m.visitReportedReplicas(survey.diskID, func(s *Store, index uint32, isRequired bool) {
-		if !s.answersSurveys() {
-			return
-		}
 		survey.pending[replicaKey{s.Name, index}] = isRequired
 		if !isAsked[s] {
 			isAsked[s] = true
@@ -118,11 +114,6 @@ func (m *Manager) startSurvey(survey *Survey, stopGrantNumber uint32) {
 
 func (m *Manager) requestDescription(s *Store, request *nodepb.DescribeSegments) {
 	m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: request}})
-}
-
-// answersSurveys is false for a node of release 58714f6.
-func (s *Store) answersSurveys() bool {
-	return slices.Contains(s.Features, feature.JointConfigurations.Name)
 }
 
 // getCoverage classifies the disk by its groups in which isCounted holds for a quorum.
@@ -145,7 +136,7 @@ func (d *Disk) getCoverage(isCounted func(*replica) bool) Coverage {
 // GetAvailableCoverage returns the Coverage that a survey would have now. A voter that has accepted
 // a successor does not count, since other nodes may have grants under that configuration.
 func (d *Disk) GetAvailableCoverage() Coverage {
-	return d.getCoverage(func(r *replica) bool { return r.isVoting() && !r.hasAcceptance && r.store.answersSurveys() })
+	return d.getCoverage(func(r *replica) bool { return r.isVoting() && !r.hasAcceptance })
 }
 
 // IsChangingConfiguration reports whether GetAvailableCoverage is about to rise without any further store node.
@@ -154,11 +145,6 @@ func (d *Disk) IsChangingConfiguration() bool {
 		isUninstalled := func(r replica) bool { return r.isCurrent() && r.reportedVersion < g.Version && r.canWrite() }
 		return g.isRecordStale() || !g.isWaiting && (g.election != nil || slices.ContainsFunc(g.getVoters(), isUninstalled))
 	})
-}
-
-// CanBeSurveyed is false if a segment has a quorum only with store nodes that answer no survey.
-func (d *Disk) CanBeSurveyed() bool {
-	return d.getCoverage((*replica).hasData) == d.getCoverage(func(r *replica) bool { return r.hasData() && r.store.answersSurveys() })
 }
 
 // mayReturn reports whether s is disconnected, and nobody has given it up.
@@ -170,7 +156,7 @@ func (s *Store) mayReturn() bool {
 // of its disconnected or unmounted voters, other than those that are removed or confirmed down.
 func (d *Disk) MayRegainCoverage() bool {
 	mayAnswer := func(r *replica) bool {
-		return r.store.answersSurveys() && (r.hasData() || !r.store.isPresent() && !r.store.IsRemoved && !r.store.IsConfirmedDown)
+		return r.hasData() || !r.store.isPresent() && !r.store.IsRemoved && !r.store.IsConfirmedDown
 	}
 	return slices.ContainsFunc(d.groups, func(g *group) bool { return g.countVoters(mayAnswer) >= vdisk.Quorum })
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
@@ -20,13 +19,6 @@ type verificationState struct {
 	// sentExactGrant is one more than the ExactGrantNumber that was last considered for it, or zero.
 	sentExactGrant   uint32
 	sentIncarnations [vdisk.ReplicaCount]uint64
-}
-
-// upgradeExactState takes the merged state that an earlier release has left as that of its last owner.
-func (d *Disk) upgradeExactState() {
-	if d.ExactGrantNumber == 0 && len(d.StoreState) > 0 {
-		d.ExactStoreState, d.ExactGrantNumber = d.StoreState, client.GetStateGrant(vdisk.ID(d.Id), len(d.Segments), d.StoreState)
-	}
 }
 
 // MergeStoreState adds the positions of a user's final state. grantNumber is zero, or the
@@ -80,29 +72,6 @@ func (d *Disk) BuildExactState(grantNumber uint32) []byte {
 		}
 	}
 	return client.SelectPositions(vdisk.ID(d.Id), d.ExactStoreState, members)
-}
-
-// BuildPreviousState returns the positions for a holder of grantNumber that has an earlier release, and presents all as exact.
-// It has an inexact one only of a store of such a release, which it cannot verify.
-func (d *Disk) BuildPreviousState(grantNumber uint32) []byte {
-	members, hasOmission := make([][]client.StateMember, len(d.groups)), false
-	for segmentIndex, g := range d.groups {
-		merged := client.ListPositions(vdisk.ID(d.Id), len(d.groups), d.StoreState, segmentIndex)
-		members[segmentIndex] = make([]client.StateMember, len(g.getMembers()))
-		for index := range g.getMembers() {
-			r := &g.replicas[index]
-			incarnation := r.getMember().Incarnation
-			if d.ExactGrantNumber+1 >= grantNumber && r.findExactPosition() != nil || !slices.Contains(r.store.Features, feature.SafetyRecords.Name) {
-				members[segmentIndex][index].Incarnation = incarnation
-			} else if slices.ContainsFunc(merged, func(position wire.Position) bool { return position.Incarnation == incarnation }) {
-				hasOmission = true
-			}
-		}
-	}
-	if !hasOmission {
-		return d.StoreState
-	}
-	return client.SelectPositions(vdisk.ID(d.Id), d.StoreState, members)
 }
 
 func encodePosition(position wire.Position) *nodepb.WitnessedPosition {
