@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
@@ -18,98 +20,92 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
-func (c *cluster) waitForVMCount(count int) {
-	c.t.Helper()
-	c.sleep(2 * reconnectDelay)
-	c.waitUntil(fmt.Sprintf("%d VMs have a record", count), func() bool { return len(c.listVMs()) == count })
-}
-
 func TestVMCreatedAfterTheBackupIsAdoptedDespiteACrashAtEachStep(t *testing.T) {
 	for crashOffset, isCovered := 1, false; !isCovered; crashOffset++ {
-		c := newCluster(t, 1, 3, 4)
-		backup := maps.Clone(c.etcd)
-		spec := newSpec("late")
-		spec.Group, spec.Disks = "replicas", []*apiv1.DiskSpec{{SizeBytes: 200 * mebibyte}, {SizeBytes: 4096}}
-		created := mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-0", Wait: true})
+		c := coretest.NewCluster(t, 1, 3, 4)
+		backup := maps.Clone(c.Etcd)
+		spec := coretest.NewSpec("late")
+		spec.Group, spec.Disks = "replicas", []*apiv1.DiskSpec{{SizeBytes: 200 * coretest.Mebibyte}, {SizeBytes: 4096}}
+		created := coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-0", Wait: true})
 		// The host's configurations are then outdated.
-		moved := c.migrateVM("late", "host-1").Vm
-		mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
-		c.waitUntil("the node is empty", func() bool { return c.stores[0].GetReplicaCount() == 0 })
-		expectedDisks := read(c, (*core.Core).ListDisks, &apiv1.ListDisksRequest{}).Disks
+		moved := c.MigrateVM("late", "host-1").Vm
+		coretest.MustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+		c.WaitUntil("the node is empty", func() bool { return c.Stores[0].GetReplicaCount() == 0 })
+		expectedDisks := coretest.Read(c, (*core.Core).ListDisks, &apiv1.ListDisksRequest{}).Disks
 
-		c.crashStep = c.stepCount + crashOffset
-		c.restoreEtcd(backup)
-		c.waitForVMCount(1)
-		c.waitForRedundancy()
-		isCovered, c.crashStep = c.stepCount < c.crashStep, 0
-		c.waitForVMCount(1)
-		c.waitForRedundancy()
-		require.Equal(t, created.Spec.String(), c.getVM("late").Spec.String())
-		for index, d := range read(c, (*core.Core).ListDisks, &apiv1.ListDisksRequest{}).Disks {
+		c.CrashStep = c.StepCount + crashOffset
+		c.RestoreEtcd(backup)
+		c.WaitForVMCount(1)
+		c.WaitForRedundancy()
+		isCovered, c.CrashStep = c.StepCount < c.CrashStep, 0
+		c.WaitForVMCount(1)
+		c.WaitForRedundancy()
+		require.Equal(t, created.Spec.String(), c.GetVM("late").Spec.String())
+		for index, d := range coretest.Read(c, (*core.Core).ListDisks, &apiv1.ListDisksRequest{}).Disks {
 			d.CreateUnixNs = expectedDisks[index].CreateUnixNs
 			require.Equal(t, expectedDisks[index].String(), d.String())
 		}
-		require.Zero(t, c.getStore("store-1").OrphanSegmentCount)
+		require.Zero(t, c.GetStore("store-1").OrphanSegmentCount)
 
-		c.waitForDrain(c.drainHosts(1, "host-1"))
-		require.Greater(t, c.getVM("late").GrantNumber, moved.GrantNumber)
-		c.waitForAgreement()
-		mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "late", Force: true, DeleteDisks: true})
-		c.waitUntil("the replicas are deleted", func() bool { return c.stores[1].GetReplicaCount() == 0 })
+		c.WaitForDrain(c.DrainHosts(1, "host-1"))
+		require.Greater(t, c.GetVM("late").GrantNumber, moved.GrantNumber)
+		c.WaitForAgreement()
+		coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "late", Force: true, DeleteDisks: true})
+		c.WaitUntil("the replicas are deleted", func() bool { return c.Stores[1].GetReplicaCount() == 0 })
 	}
 }
 
 func TestVMIsAdoptedDuringItsHandoff(t *testing.T) {
 	for _, kind := range []handoff.Kind{handoff.Kind_KIND_PREPARE, handoff.Kind_KIND_STATE, handoff.Kind_KIND_COMMIT} {
-		c := newCluster(t, 1, 2, 3)
-		backup := maps.Clone(c.etcd)
-		c.createVM("late", "host-0")
-		c.hosts[0].OnPhase = func(sent handoff.Kind) { c.hosts[0].IsIsolated = c.hosts[0].IsIsolated || sent == kind }
-		c.startMigration("late", "host-1")
-		c.waitUntil("the source is cut off", func() bool { return c.hosts[0].IsIsolated })
-		c.restoreEtcd(backup)
-		c.waitForVMCount(1)
-		c.hosts[0].OnPhase, c.hosts[0].IsIsolated = nil, false
-		c.sleep(10 * time.Second)
-		c.waitForAgreement()
-		require.Equal(t, stateRunning, c.getVM("late").State, kind)
-		c.migrateVM("late", "")
+		c := coretest.NewCluster(t, 1, 2, 3)
+		backup := maps.Clone(c.Etcd)
+		c.CreateVM("late", "host-0")
+		c.Hosts[0].OnPhase = func(sent handoff.Kind) { c.Hosts[0].IsIsolated = c.Hosts[0].IsIsolated || sent == kind }
+		c.StartMigration("late", "host-1")
+		c.WaitUntil("the source is cut off", func() bool { return c.Hosts[0].IsIsolated })
+		c.RestoreEtcd(backup)
+		c.WaitForVMCount(1)
+		c.Hosts[0].OnPhase, c.Hosts[0].IsIsolated = nil, false
+		c.Sleep(10 * time.Second)
+		c.WaitForAgreement()
+		require.Equal(t, coretest.StateRunning, c.GetVM("late").State, kind)
+		c.MigrateVM("late", "")
 	}
 }
 
 func TestAdoptedVMKeepsApartFromTheDeletedVMOfItsName(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	backup := maps.Clone(c.etcd)
-	mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
-	successor := c.createVM("vm", "host-1").Spec
-	c.restoreEtcd(backup)
-	c.waitForVMCount(2)
-	c.waitForVMState("vm", stateLost)
-	adopted := c.migrateVM(fmt.Sprintf("vm-%016x", successor.Id), "host-0").Vm
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	backup := maps.Clone(c.Etcd)
+	coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
+	successor := c.CreateVM("vm", "host-1").Spec
+	c.RestoreEtcd(backup)
+	c.WaitForVMCount(2)
+	c.WaitForVMState("vm", coretest.StateLost)
+	adopted := c.MigrateVM(fmt.Sprintf("vm-%016x", successor.Id), "host-0").Vm
 	require.Equal(t, fmt.Sprintf("vm-0-%016x", successor.Disks[0].Id), adopted.Spec.Disks[0].Name)
 }
 
 func TestAdoptionWaitsUntilTheRecordReleasesItsDisk(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("old", "host-0")
-	backup := maps.Clone(c.etcd)
-	mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old", Force: true})
-	spec := newSpec("new")
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("old", "host-0")
+	backup := maps.Clone(c.Etcd)
+	coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old", Force: true})
+	spec := coretest.NewSpec("new")
 	spec.Disks = []*apiv1.DiskSpec{{Name: "old-0"}}
-	mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-1", Wait: true})
-	c.restoreEtcd(backup)
-	drainID := c.drainHosts(1, "host-1")
-	c.sleep(time.Minute)
-	require.Contains(t, c.getHost("host-1").UnsafeReason, `attaches disk "old-0" to VM "old"`)
-	mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old"})
-	c.waitForDrain(drainID)
-	require.Equal(t, "host-0", c.getVM("new").Host)
+	coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-1", Wait: true})
+	c.RestoreEtcd(backup)
+	drainID := c.DrainHosts(1, "host-1")
+	c.Sleep(time.Minute)
+	require.Contains(t, c.GetHost("host-1").UnsafeReason, `attaches disk "old-0" to VM "old"`)
+	coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old"})
+	c.WaitForDrain(drainID)
+	require.Equal(t, "host-0", c.GetVM("new").Host)
 }
 
 // commandSink keeps the last command to a host.
 type commandSink struct {
-	discardSink
+	coretest.DiscardSink
 	last *nodepb.HostCommand
 }
 
@@ -117,14 +113,14 @@ func (s *commandSink) SendToHost(_ core.Session, command *nodepb.HostCommand) { 
 
 func TestAssignmentWithoutACurrentGrantIsNotAdopted(t *testing.T) {
 	const vmID, diskID, grantNumber, attemptID = 1, 2, 3, 4
-	segment := vdisk.SegmentConfig{Disk: diskID, DiskBytes: 4096, SegmentBytes: 64 * mebibyte, Version: 1}
+	segment := vdisk.SegmentConfig{Disk: diskID, DiskBytes: 4096, SegmentBytes: 64 * coretest.Mebibyte, Version: 1}
 	stored := &record.Segment{Version: 1}
 	for index := range segment.Members {
 		segment.Members[index] = vdisk.Member{Node: fmt.Sprint("store-", index), Address: "store:1", Incarnation: 1, JoinedVersion: 1}
 		stored.Members = append(stored.Members, &record.Member{Store: segment.Members[index].Node})
 	}
 	signGrant := func(host string) []byte {
-		return vdisk.SignToken(signInsecurely, vdisk.Grant{Disk: diskID, Number: grantNumber, Host: host, BootID: 1, Attempt: attemptID})
+		return vdisk.SignToken(coretest.SignInsecurely, vdisk.Grant{Disk: diskID, Number: grantNumber, Host: host, BootID: 1, Attempt: attemptID})
 	}
 	for expected, test := range map[string]struct {
 		change   func(*nodepb.Assignment)
@@ -146,8 +142,8 @@ func TestAssignmentWithoutACurrentGrantIsNotAdopted(t *testing.T) {
 		}},
 	} {
 		assignment := &nodepb.Assignment{
-			Spec:  &apiv1.VmSpec{Id: vmID, Name: "vm", MemoryBytes: mebibyte, Disks: []*apiv1.DiskSpec{{Id: diskID, Name: "disk", SizeBytes: 4096}}},
-			Disks: []*nodepb.DiskAssignment{{Grant: signGrant("host"), Segments: [][]byte{vdisk.SignToken(signInsecurely, segment)}}},
+			Spec:  &apiv1.VmSpec{Id: vmID, Name: "vm", MemoryBytes: coretest.Mebibyte, Disks: []*apiv1.DiskSpec{{Id: diskID, Name: "disk", SizeBytes: 4096}}},
+			Disks: []*nodepb.DiskAssignment{{Grant: signGrant("host"), Segments: [][]byte{vdisk.SignToken(coretest.SignInsecurely, segment)}}},
 		}
 		if test.change != nil {
 			test.change(assignment)

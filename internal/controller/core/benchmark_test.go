@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/segments"
@@ -124,7 +126,7 @@ func BenchmarkTakeover(b *testing.B) {
 				require.Zero(b, running.GetClusterStatus().DegradedSegmentCount)
 
 				start = time.Now()
-				_, err = running.ListVMs(&apiv1.ListVmsRequest{States: []apiv1.VmState{stateLost}})
+				_, err = running.ListVMs(&apiv1.ListVmsRequest{States: []apiv1.VmState{coretest.StateLost}})
 				require.NoError(b, err)
 				b.ReportMetric(time.Since(start).Seconds(), "s/filtered-list")
 
@@ -136,7 +138,7 @@ func BenchmarkTakeover(b *testing.B) {
 				runtime.GC()
 				var memory runtime.MemStats
 				runtime.ReadMemStats(&memory)
-				b.ReportMetric(float64(memory.HeapAlloc)/mebibyte, "MiB")
+				b.ReportMetric(float64(memory.HeapAlloc)/coretest.Mebibyte, "MiB")
 				require.EqualValues(b, 15*hostCount, running.GetClusterStatus().RunningVmCount)
 			}
 		})

@@ -7,66 +7,68 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 )
 
-func (c *cluster) createConsoleVM(host string) {
-	spec := newSpec("vm")
+func createConsoleVM(c *coretest.Cluster, host string) {
+	spec := coretest.NewSpec("vm")
 	spec.Vmm = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{}}
-	mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: host, Wait: true})
+	coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: host, Wait: true})
 }
 
-func newConsoleCluster(t *testing.T) (*cluster, *apiv1.ControlGuestRequest) {
-	c := newCluster(t, 1, 2, 3)
-	c.createConsoleVM("host-0")
+func newConsoleCluster(t *testing.T) (*coretest.Cluster, *apiv1.ControlGuestRequest) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	createConsoleVM(c, "host-0")
 	return c, &apiv1.ControlGuestRequest{RequestId: 7, Name: "vm", Action: apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE, ConsoleInput: []byte("ls")}
 }
 
 func TestRepeatedConsoleRequestReachesNoLaterBoot(t *testing.T) {
 	c, request := newConsoleCluster(t)
-	require.EqualValues(t, 2, mustCall(c, (*core.Core).ControlGuest, request).AcceptedInputBytes)
-	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
-	c.startVM("vm", "host-1")
-	c.restartController(time.Second)
+	require.EqualValues(t, 2, coretest.MustCall(c, (*core.Core).ControlGuest, request).AcceptedInputBytes)
+	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
+	c.StartVM("vm", "host-1")
+	c.RestartController(time.Second)
 
-	require.EqualValues(t, 2, mustCall(c, (*core.Core).ControlGuest, request).AcceptedInputBytes)
-	require.Empty(t, c.hosts[1].ConsoleInput)
+	require.EqualValues(t, 2, coretest.MustCall(c, (*core.Core).ControlGuest, request).AcceptedInputBytes)
+	require.Empty(t, c.Hosts[1].ConsoleInput)
 	request.RequestId++
-	mustCall(c, (*core.Core).ControlGuest, request)
-	require.Equal(t, "ls", string(c.hosts[1].ConsoleInput))
+	coretest.MustCall(c, (*core.Core).ControlGuest, request)
+	require.Equal(t, "ls", string(c.Hosts[1].ConsoleInput))
 }
 
 func TestUnansweredConsoleRequestFollowsOnlyItsBoot(t *testing.T) {
 	for name, isColdStart := range map[string]bool{"cold start": true, "migration": false} {
 		t.Run(name, func(t *testing.T) {
 			c, request := newConsoleCluster(t)
-			c.sendUnansweredConsoleInput(request)
+			sendUnansweredConsoleInput(c, request)
 
 			if isColdStart {
-				mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
-				c.startVM("vm", "host-1")
-				requireRefusal(c, (*core.Core).ControlGuest, request, codes.Aborted, "may or may not")
-				require.Empty(t, c.hosts[1].ConsoleInput)
+				coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
+				c.StartVM("vm", "host-1")
+				coretest.RequireRefusal(c, (*core.Core).ControlGuest, request, codes.Aborted, "may or may not")
+				require.Empty(t, c.Hosts[1].ConsoleInput)
 				return
 			}
 			// The destination's agent has the ids of the source, and so the result.
-			c.startMigration("vm", "host-1")
-			c.waitForMigrationState(apiv1.MigrationState_MIGRATION_STATE_COMPLETED)
-			require.EqualValues(t, 2, mustCall(c, (*core.Core).ControlGuest, request).AcceptedInputBytes)
+			c.StartMigration("vm", "host-1")
+			c.WaitForMigrationState(apiv1.MigrationState_MIGRATION_STATE_COMPLETED)
+			require.EqualValues(t, 2, coretest.MustCall(c, (*core.Core).ControlGuest, request).AcceptedInputBytes)
 		})
 	}
 }
 
-func (c *cluster) sendUnansweredConsoleInput(request *apiv1.ControlGuestRequest) {
-	c.term.apply(func(running *core.Core) {
+func sendUnansweredConsoleInput(c *coretest.Cluster, request *apiv1.ControlGuestRequest) {
+	c.Term.Apply(func(running *core.Core) {
 		query, err := running.ControlGuest(request)
-		require.NoError(c.t, err)
+		require.NoError(c.T, err)
 		_, isReady, _ := query.Poll()
-		require.False(c.t, isReady)
+		require.False(c.T, isReady)
 	})
-	c.waitUntil("the guest has the input", func() bool { return len(c.hosts[0].ConsoleInput) > 0 })
-	c.restartController(time.Second)
+	c.WaitUntil("the guest has the input", func() bool { return len(c.Hosts[0].ConsoleInput) > 0 })
+	c.RestartController(time.Second)
 }
 
 func TestRepeatedConsoleRequestReachesNoRecreatedVM(t *testing.T) {
@@ -74,18 +76,18 @@ func TestRepeatedConsoleRequestReachesNoRecreatedVM(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, request := newConsoleCluster(t)
 			if isAnswered {
-				mustCall(c, (*core.Core).ControlGuest, request)
+				coretest.MustCall(c, (*core.Core).ControlGuest, request)
 			} else {
-				c.sendUnansweredConsoleInput(request)
+				sendUnansweredConsoleInput(c, request)
 			}
-			mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
-			c.createConsoleVM("host-1")
+			coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
+			createConsoleVM(c, "host-1")
 			if isAnswered {
-				require.EqualValues(t, 2, mustCall(c, (*core.Core).ControlGuest, request).AcceptedInputBytes)
+				require.EqualValues(t, 2, coretest.MustCall(c, (*core.Core).ControlGuest, request).AcceptedInputBytes)
 			} else {
-				requireRefusal(c, (*core.Core).ControlGuest, request, codes.Aborted, "may or may not")
+				coretest.RequireRefusal(c, (*core.Core).ControlGuest, request, codes.Aborted, "may or may not")
 			}
-			require.Empty(t, c.hosts[1].ConsoleInput)
+			require.Empty(t, c.Hosts[1].ConsoleInput)
 		})
 	}
 }
@@ -93,19 +95,19 @@ func TestRepeatedConsoleRequestReachesNoRecreatedVM(t *testing.T) {
 func TestConsoleLogIDChangesOnlyWithAColdStart(t *testing.T) {
 	c, _ := newConsoleCluster(t)
 	readLogID := func() uint64 {
-		return mustCall(c, (*core.Core).ControlGuest, &apiv1.ControlGuestRequest{Name: "vm", Action: apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE}).ConsoleLogId
+		return coretest.MustCall(c, (*core.Core).ControlGuest, &apiv1.ControlGuestRequest{Name: "vm", Action: apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE}).ConsoleLogId
 	}
 	firstID := readLogID()
-	c.migrateVM("vm", "host-1")
-	c.restartController(time.Second)
+	c.MigrateVM("vm", "host-1")
+	c.RestartController(time.Second)
 	require.Equal(t, firstID, readLogID())
 
-	c.stopAndWait("vm")
-	c.startVM("vm", "host-1")
+	c.StopAndWait("vm")
+	c.StartVM("vm", "host-1")
 	secondID := readLogID()
 	require.NotEqual(t, firstID, secondID)
 
-	mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
-	c.createConsoleVM("host-0")
+	coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
+	createConsoleVM(c, "host-0")
 	require.NotContains(t, []uint64{0, firstID, secondID}, readLogID())
 }

@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"drainless/internal/rpc/nodepb"
-
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/controller/core/coretest"
+	"drainless/internal/rpc/nodepb"
 )
 
 func TestControllerMayStopOnlyIfTheOthersCanLead(t *testing.T) {
@@ -24,33 +25,33 @@ func TestControllerMayStopOnlyIfTheOthersCanLead(t *testing.T) {
 		"an external etcd":              {nil, []string{"a", "b"}, nil, "^$"},
 		"the last on an external etcd":  {nil, []string{"a"}, nil, "until b or c is back"},
 	} {
-		c := newCluster(t, 1, 0, 0)
-		c.config.EtcdMembers, c.term = test.etcdMembers, nil
-		c.startController()
+		c := coretest.NewCluster(t, 1, 0, 0)
+		c.Config.EtcdMembers, c.Term = test.etcdMembers, nil
+		c.StartController()
 		for _, controller := range all {
-			c.term.core.RegisterController(controller, controller+":1", &nodepb.Origin{MachineId: controller})
-			c.term.core.SetControllerHealth(controller, slices.Contains(test.healthy, controller))
+			c.Term.Core.RegisterController(controller, controller+":1", &nodepb.Origin{MachineId: controller})
+			c.Term.Core.SetControllerHealth(controller, slices.Contains(test.healthy, controller))
 		}
-		require.Regexp(t, test.cause, c.term.core.FindControllerOutageCause("a", test.down...), name)
+		require.Regexp(t, test.cause, c.Term.Core.FindControllerOutageCause("a", test.down...), name)
 	}
 }
 
 func TestClonesOfOneImageAreToldApartByTheirNetworkCards(t *testing.T) {
-	c := newCluster(t, 1, 4, 3)
-	for index, h := range c.hosts {
+	c := coretest.NewCluster(t, 1, 4, 3)
+	for index, h := range c.Hosts {
 		h.Origin = &nodepb.Origin{MachineId: "image", HardwareIds: []string{h.Name}}
 		h.Reboot(0)
-		if index < len(c.stores) {
-			c.stores[index].Origin = h.Origin
-			c.disconnectStore(c.stores[index])
+		if index < len(c.Stores) {
+			c.Stores[index].Origin = h.Origin
+			c.DisconnectStore(c.Stores[index])
 		}
 	}
-	c.sleep(2 * time.Second)
-	c.createDisks(1)
+	c.Sleep(2 * time.Second)
+	c.CreateDisks(1)
 	var safeNames []string
-	for _, h := range c.hosts {
-		c.drainHosts(1, h.Name)
-		if c.sleep(time.Second); c.getHost(h.Name).IsSafeToReboot {
+	for _, h := range c.Hosts {
+		c.DrainHosts(1, h.Name)
+		if c.Sleep(time.Second); c.GetHost(h.Name).IsSafeToReboot {
 			safeNames = append(safeNames, h.Name)
 		}
 	}
@@ -58,38 +59,38 @@ func TestClonesOfOneImageAreToldApartByTheirNetworkCards(t *testing.T) {
 }
 
 func TestRetiredControllerIsOnNoMachine(t *testing.T) {
-	c := newSharedCluster(t, 1, 2, 0)
-	c.term.core.SetEtcdMembers([]string{"a"})
-	c.term.core.RegisterController("retired", "retired:1", c.hosts[0].Origin)
-	require.Empty(t, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
-	c.term.core.SetEtcdMembers([]string{"a", "retired"})
-	require.Equal(t, []string{"retired"}, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
+	c := coretest.NewSharedCluster(t, 1, 2, 0)
+	c.Term.Core.SetEtcdMembers([]string{"a"})
+	c.Term.Core.RegisterController("retired", "retired:1", c.Hosts[0].Origin)
+	require.Empty(t, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
+	c.Term.Core.SetEtcdMembers([]string{"a", "retired"})
+	require.Equal(t, []string{"retired"}, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
 }
 
 func TestRestoreRetiresAControllerOfAnExternalEtcdUntilItLinks(t *testing.T) {
-	c := newSharedCluster(t, 1, 2, 0)
+	c := coretest.NewSharedCluster(t, 1, 2, 0)
 	for range 2 {
-		c.term.core.RegisterController("retired", "retired:1", c.hosts[0].Origin)
-		c.sleep(time.Second)
-		c.restartController(0)
-		c.sleep(time.Second)
-		require.Equal(t, []string{"retired"}, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
-		c.restoreEtcd(c.takeMarkedBackup())
-		c.sleep(time.Second)
-		require.Empty(t, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
+		c.Term.Core.RegisterController("retired", "retired:1", c.Hosts[0].Origin)
+		c.Sleep(time.Second)
+		c.RestartController(0)
+		c.Sleep(time.Second)
+		require.Equal(t, []string{"retired"}, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
+		c.RestoreEtcd(c.TakeMarkedBackup())
+		c.Sleep(time.Second)
+		require.Empty(t, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
 	}
-	c.term.core.SetEtcdMembers([]string{"a", "retired"})
-	require.Equal(t, []string{"retired"}, c.term.core.ListControllersOnMachine(c.hosts[0].Origin))
+	c.Term.Core.SetEtcdMembers([]string{"a", "retired"})
+	require.Equal(t, []string{"retired"}, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
 }
 
 func TestFirstLeaderAfterARestoreOfAnExternalEtcdCanBeIsolated(t *testing.T) {
-	c := newCluster(t, 1, 0, 0)
+	c := coretest.NewCluster(t, 1, 0, 0)
 	for _, name := range []string{"a", "b"} {
-		c.term.core.RegisterController(name, name+":1", &nodepb.Origin{MachineId: name})
+		c.Term.Core.RegisterController(name, name+":1", &nodepb.Origin{MachineId: name})
 	}
-	c.sleep(time.Second)
-	c.restoreEtcd(c.takeMarkedBackup())
-	c.sleep(time.Second)
-	c.term.core.RegisterController("a", "a:1", &nodepb.Origin{MachineId: "a"})
-	require.True(t, c.term.core.IsIsolated())
+	c.Sleep(time.Second)
+	c.RestoreEtcd(c.TakeMarkedBackup())
+	c.Sleep(time.Second)
+	c.Term.Core.RegisterController("a", "a:1", &nodepb.Origin{MachineId: "a"})
+	require.True(t, c.Term.Core.IsIsolated())
 }

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
@@ -18,156 +20,146 @@ import (
 )
 
 func newAttachRequest(diskName string) *apiv1.CreateVmRequest {
-	spec := newSpec("vm")
+	spec := coretest.NewSpec("vm")
 	spec.Disks = []*apiv1.DiskSpec{{Name: diskName}}
 	return &apiv1.CreateVmRequest{Spec: spec, Wait: true}
 }
 
-func newImportRenewal(grant *apiv1.GrantDiskResponse) *apiv1.RenewDiskGrantRequest {
-	return &apiv1.RenewDiskGrantRequest{DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber, ImportDataBytes: new(grant.Disk.SizeBytes)}
-}
-
-func newImportCompletion(grant *apiv1.GrantDiskResponse) *apiv1.ReleaseDiskRequest {
-	return &apiv1.ReleaseDiskRequest{
-		DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber, IsImportComplete: true, StoreState: encodeStoreState(grant.Disk.Id, grant.GrantNumber, 7, 7, 7),
-	}
-}
-
 func TestDiskCannotBeUsedUntilItsImportCompletes(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	renew, release := asQuery((*core.Core).RenewDiskGrant), asQuery((*core.Core).ReleaseDisk)
-	mustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "image", SizeBytes: mebibyte, ImportDataBytes: new(uint64(0))})
-	requireRefusal(c, (*core.Core).CreateVM, newAttachRequest("image"), codes.FailedPrecondition, "has not completed")
-	superseded, grant := c.grantDisk("image"), c.grantDisk("image")
-	requireRefusal(c, release, newImportCompletion(superseded), codes.FailedPrecondition, "has taken over")
-	c.restartController(0)
-	requireRefusal(c, (*core.Core).CreateVM, newAttachRequest("image"), codes.FailedPrecondition, "has not completed")
-	mustCall(c, release, newImportCompletion(grant))
-	mustCall(c, release, newImportCompletion(grant))
-	mustCall(c, (*core.Core).CreateVM, newAttachRequest("image"))
+	c := coretest.NewCluster(t, 1, 1, 3)
+	renew, release := coretest.AsQuery((*core.Core).RenewDiskGrant), coretest.AsQuery((*core.Core).ReleaseDisk)
+	coretest.MustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "image", SizeBytes: coretest.Mebibyte, ImportDataBytes: new(uint64(0))})
+	coretest.RequireRefusal(c, (*core.Core).CreateVM, newAttachRequest("image"), codes.FailedPrecondition, "has not completed")
+	superseded, grant := c.GrantDisk("image"), c.GrantDisk("image")
+	coretest.RequireRefusal(c, release, coretest.NewImportCompletion(superseded), codes.FailedPrecondition, "has taken over")
+	c.RestartController(0)
+	coretest.RequireRefusal(c, (*core.Core).CreateVM, newAttachRequest("image"), codes.FailedPrecondition, "has not completed")
+	coretest.MustCall(c, release, coretest.NewImportCompletion(grant))
+	coretest.MustCall(c, release, coretest.NewImportCompletion(grant))
+	coretest.MustCall(c, (*core.Core).CreateVM, newAttachRequest("image"))
 
-	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
-	grant = c.grantDisk("image")
-	require.False(t, c.getDisk("image").IsIncomplete)
-	mustCall(c, renew, newImportRenewal(grant))
-	requireRefusal(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"}, codes.FailedPrecondition, "has not completed")
-	mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", DeleteDisks: true})
-	requireRefusal(c, renew, newImportRenewal(grant), codes.NotFound, "deleted")
+	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
+	grant = c.GrantDisk("image")
+	require.False(t, c.GetDisk("image").IsIncomplete)
+	coretest.MustCall(c, renew, coretest.NewImportRenewal(grant))
+	coretest.RequireRefusal(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"}, codes.FailedPrecondition, "has not completed")
+	coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", DeleteDisks: true})
+	coretest.RequireRefusal(c, renew, coretest.NewImportRenewal(grant), codes.NotFound, "deleted")
 }
 
 func TestConcurrentImportsReserveTheirSpace(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	renew := asQuery((*core.Core).RenewDiskGrant)
-	c.stores[0].Health.CapacityBytes = 100 * mebibyte
-	c.createDisks(2)
-	requireRefusal(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "large", SizeBytes: 1 << 30, ImportDataBytes: new(uint64(80 * mebibyte))}, codes.ResourceExhausted, "free space")
-	mustCall(c, renew, newImportRenewal(c.grantDisk("disk-0")))
-	requireRefusal(c, renew, newImportRenewal(c.grantDisk("disk-1")), codes.ResourceExhausted, "store-0")
-	c.sleep(11 * time.Second)
-	mustCall(c, renew, newImportRenewal(c.grantDisk("disk-1")))
+	c := coretest.NewCluster(t, 1, 1, 3)
+	renew := coretest.AsQuery((*core.Core).RenewDiskGrant)
+	c.Stores[0].Health.CapacityBytes = 100 * coretest.Mebibyte
+	c.CreateDisks(2)
+	coretest.RequireRefusal(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "large", SizeBytes: 1 << 30, ImportDataBytes: new(uint64(80 * coretest.Mebibyte))}, codes.ResourceExhausted, "free space")
+	coretest.MustCall(c, renew, coretest.NewImportRenewal(c.GrantDisk("disk-0")))
+	coretest.RequireRefusal(c, renew, coretest.NewImportRenewal(c.GrantDisk("disk-1")), codes.ResourceExhausted, "store-0")
+	c.Sleep(11 * time.Second)
+	coretest.MustCall(c, renew, coretest.NewImportRenewal(c.GrantDisk("disk-1")))
 }
 
 func TestImportIsAcceptedIfEachNodeHasSpaceForItsShareOfTheIndex(t *testing.T) {
 	const sizeBytes = 1 << 40
-	c := newCluster(t, 1, 1, 9)
-	for _, store := range c.stores {
-		store.Health.CapacityBytes = 40 * mebibyte
+	c := coretest.NewCluster(t, 1, 1, 9)
+	for _, store := range c.Stores {
+		store.Health.CapacityBytes = 40 * coretest.Mebibyte
 	}
-	c.sleep(3 * time.Second)
+	c.Sleep(3 * time.Second)
 	indexBytes := image.EstimateIndexBytes(sizeBytes)
-	_, err := call(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "image", SizeBytes: sizeBytes, ImportDataBytes: &indexBytes})
+	_, err := coretest.Call(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "image", SizeBytes: sizeBytes, ImportDataBytes: &indexBytes})
 	// Each of the nine nodes gets a third of the segments.
-	mustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "control", SizeBytes: sizeBytes, ImportDataBytes: new(indexBytes / 3)})
+	coretest.MustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "control", SizeBytes: sizeBytes, ImportDataBytes: new(indexBytes / 3)})
 	knownissue.ExpectFailure(t, "import-that-fits-is-refused", err)
 }
 
 // awaitOwner makes store-0 report that it waits for the holder of grantNumber, and returns a function that gives the answer so far.
-func (c *cluster) awaitOwner(diskID uint64, grantNumber uint32) (getRelease func() *nodepb.OwnerRelease) {
+func awaitOwner(c *coretest.Cluster, diskID uint64, grantNumber uint32) (getRelease func() *nodepb.OwnerRelease) {
 	var release *nodepb.OwnerRelease
-	c.term.receivers[c.term.sessions["store-0"]] = func(command proto.Message) {
+	c.Term.Receivers[c.Term.Sessions["store-0"]] = func(command proto.Message) {
 		for _, received := range command.(*nodepb.StoreCommand).GetReleaseOwners().GetReleases() {
 			release = received
 		}
 	}
-	c.stores[0].SendHeartbeat(&nodepb.SegmentReport{DiskId: diskID, ConfigurationVersion: 1, IsVoting: true, AwaitedGrantNumber: grantNumber})
+	c.Stores[0].SendHeartbeat(&nodepb.SegmentReport{DiskId: diskID, ConfigurationVersion: 1, IsVoting: true, AwaitedGrantNumber: grantNumber})
 	return func() *nodepb.OwnerRelease { return release }
 }
 
 func TestOwnerIsReleasedOnlyOnceItHasEnded(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	running := c.createVM("vm", "")
-	c.waitForRedundancy()
+	c := coretest.NewCluster(t, 1, 1, 3)
+	running := c.CreateVM("vm", "")
+	c.WaitForRedundancy()
 	diskID := running.Spec.Disks[0].Id
-	c.setReachable(c.hosts[0], false)
-	getRelease := c.awaitOwner(diskID, running.GrantNumber)
-	c.sleep(time.Minute)
+	c.SetReachable(c.Hosts[0], false)
+	getRelease := awaitOwner(c, diskID, running.GrantNumber)
+	c.Sleep(time.Minute)
 	require.Nil(t, getRelease())
-	c.setReachable(c.hosts[0], true)
-	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
-	c.waitUntil("the host is released", func() bool { return getRelease() != nil })
+	c.SetReachable(c.Hosts[0], true)
+	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
+	c.WaitUntil("the host is released", func() bool { return getRelease() != nil })
 
-	mustCall(c, asQuery((*core.Core).ReleaseDisk), newImportCompletion(c.grantDisk("vm-0")))
-	interrupted := c.grantDisk("vm-0")
-	getRelease = c.awaitOwner(diskID, interrupted.GrantNumber)
-	c.sleep(9 * time.Second)
+	coretest.MustCall(c, coretest.AsQuery((*core.Core).ReleaseDisk), coretest.NewImportCompletion(c.GrantDisk("vm-0")))
+	interrupted := c.GrantDisk("vm-0")
+	getRelease = awaitOwner(c, diskID, interrupted.GrantNumber)
+	c.Sleep(9 * time.Second)
 	require.Nil(t, getRelease())
-	c.waitUntil("the import is superseded", func() bool { return getRelease() != nil })
+	c.WaitUntil("the import is superseded", func() bool { return getRelease() != nil })
 	require.EqualValues(t, 7, getRelease().Positions[0].LogPosition)
-	requireRefusal(c, asQuery((*core.Core).RenewDiskGrant), newImportRenewal(interrupted), codes.FailedPrecondition, "not renewed")
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RenewDiskGrant), coretest.NewImportRenewal(interrupted), codes.FailedPrecondition, "not renewed")
 }
 
 func TestRecoveryNeedsAStoppedVMAndTheCodeOfItsPlan(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	c.createVM("vm", "")
-	c.waitForRedundancy()
-	c.stores[0].Wipe()
-	c.stores[1].Wipe()
-	c.sleep(time.Second)
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateVM("vm", "")
+	c.WaitForRedundancy()
+	c.Stores[0].Wipe()
+	c.Stores[1].Wipe()
+	c.Sleep(time.Second)
 	requireRecoveryRefusal := func(request *apiv1.RecoverDiskRequest, text string) {
 		request.Name = "vm-0"
-		requireRefusal(c, (*core.Core).RecoverDisk, request, codes.FailedPrecondition, text)
+		coretest.RequireRefusal(c, (*core.Core).RecoverDisk, request, codes.FailedPrecondition, text)
 	}
 	requireRecoveryRefusal(&apiv1.RecoverDiskRequest{}, "stop the VM")
-	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true})
+	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true})
 	requireRecoveryRefusal(&apiv1.RecoverDiskRequest{}, "and there are 1")
-	c.stores[0].Start()
-	c.stores[1].Start()
-	c.sleep(3 * storeDeadAfter)
+	c.Stores[0].Start()
+	c.Stores[1].Start()
+	c.Sleep(3 * coretest.StoreDeadAfter)
 	requireRecoveryRefusal(&apiv1.RecoverDiskRequest{Survivors: []string{"store-0"}}, "has no data")
 	requireRecoveryRefusal(&apiv1.RecoverDiskRequest{ConfirmationCode: "yes"}, "read the plan")
-	plan := mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "vm-0"})
+	plan := coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "vm-0"})
 	require.Equal(t, []string{"store-2"}, plan.Segments[0].Survivors)
 
 	// Without the survivor the same code must not confirm a plan that loses everything.
-	c.stores = append(c.stores, c.world.AddStore("added", ""))
-	c.stores[2].Kill()
-	c.sleep(time.Second)
+	c.Stores = append(c.Stores, c.World.AddStore("added", ""))
+	c.Stores[2].Kill()
+	c.Sleep(time.Second)
 	requireRecoveryRefusal(&apiv1.RecoverDiskRequest{ConfirmationCode: plan.ConfirmationCode}, "read the plan")
-	c.stores[2].Start()
-	c.sleep(time.Second)
-	require.EqualValues(t, 1, c.getSegment("vm-0").Version)
+	c.Stores[2].Start()
+	c.Sleep(time.Second)
+	require.EqualValues(t, 1, c.GetSegment("vm-0").Version)
 
-	require.True(t, mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "vm-0", ConfirmationCode: plan.ConfirmationCode}).IsApplied)
-	c.waitForRedundancy()
-	recovered := c.getSegment("vm-0")
+	require.True(t, coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "vm-0", ConfirmationCode: plan.ConfirmationCode}).IsApplied)
+	c.WaitForRedundancy()
+	recovered := c.GetSegment("vm-0")
 	require.EqualValues(t, 1, vdisk.GetGeneration(recovered.Version))
 	require.Equal(t, []any{"store-2", uint32(1)}, []any{recovered.Members[0].Store, recovered.SeedSlots})
-	require.Greater(t, mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true}).GrantNumber, recovered.RecoveryGrantNumber)
+	require.Greater(t, coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true}).GrantNumber, recovered.RecoveryGrantNumber)
 }
 
 func TestConfirmationCodeChangesOnlyWithTheSurvivorsData(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	c.createDisks(1)
-	survivor := c.stores[2]
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	survivor := c.Stores[2]
 	image := survivor.CopyImage()
-	for _, s := range c.stores[:2] {
+	for _, s := range c.Stores[:2] {
 		s.Wipe()
 		s.Start()
 	}
 	getCode := func(watermark vdisk.Version) string {
 		survivor.Watermark = watermark
-		c.sleep(5 * time.Second)
-		plan := mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"})
+		c.Sleep(5 * time.Second)
+		plan := coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"})
 		require.Equal(t, []string{survivor.Name}, plan.Segments[0].Survivors)
 		return plan.ConfirmationCode
 	}
@@ -181,26 +173,26 @@ func TestConfirmationCodeChangesOnlyWithTheSurvivorsData(t *testing.T) {
 }
 
 func TestAdoptedDiskGainsTheSegmentsOfNodesThatReturn(t *testing.T) {
-	c := newCluster(t, 1, 1, 6)
-	backup := maps.Clone(c.etcd)
-	created := c.createDisk("disk", 128*mebibyte)
-	c.waitForRedundancy()
-	for _, s := range c.stores[3:] {
+	c := coretest.NewCluster(t, 1, 1, 6)
+	backup := maps.Clone(c.Etcd)
+	created := c.CreateDisk("disk", 128*coretest.Mebibyte)
+	c.WaitForRedundancy()
+	for _, s := range c.Stores[3:] {
 		s.Kill()
 	}
-	c.restoreEtcd(backup)
-	orphans := mustCall(c, asQuery((*core.Core).ListOrphanDisks), &apiv1.ListOrphanDisksRequest{}).Disks
+	c.RestoreEtcd(backup)
+	orphans := coretest.MustCall(c, coretest.AsQuery((*core.Core).ListOrphanDisks), &apiv1.ListOrphanDisksRequest{}).Disks
 	require.Len(t, orphans, 1)
-	requireRefusal(c, (*core.Core).AdoptDisk, &apiv1.AdoptDiskRequest{DiskId: 1, Name: "found"}, codes.NotFound, "no connected store node")
-	adopted := mustCall(c, (*core.Core).AdoptDisk, &apiv1.AdoptDiskRequest{DiskId: orphans[0].Id, Name: "found"})
+	coretest.RequireRefusal(c, (*core.Core).AdoptDisk, &apiv1.AdoptDiskRequest{DiskId: 1, Name: "found"}, codes.NotFound, "no connected store node")
+	adopted := coretest.MustCall(c, (*core.Core).AdoptDisk, &apiv1.AdoptDiskRequest{DiskId: orphans[0].Id, Name: "found"})
 	require.Equal(t, created.SizeBytes, adopted.SizeBytes)
 	require.EqualValues(t, 1, adopted.WaitingSegmentCount)
-	requireRefusal(c, (*core.Core).AdoptDisk, &apiv1.AdoptDiskRequest{DiskId: created.Id, Name: "again"}, codes.AlreadyExists, `"found"`)
+	coretest.RequireRefusal(c, (*core.Core).AdoptDisk, &apiv1.AdoptDiskRequest{DiskId: created.Id, Name: "again"}, codes.AlreadyExists, `"found"`)
 
-	c.restartController(0)
-	for _, s := range c.stores[3:] {
+	c.RestartController(0)
+	for _, s := range c.Stores[3:] {
 		s.Start()
 	}
-	c.waitForRedundancy()
-	require.Equal(t, created.Stores, c.getDisk("found").Stores)
+	c.WaitForRedundancy()
+	require.Equal(t, created.Stores, c.GetDisk("found").Stores)
 }

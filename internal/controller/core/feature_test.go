@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/pki"
@@ -37,7 +38,7 @@ func TestOnlyLiveNodesBlockAFeature(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			startTime := time.Unix(1, 0)
 			leader, err := core.New(core.Config{
-				Sink: discardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+				Sink: coretest.DiscardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 				StoreDeadAfter: deadAfter, Features: []feature.Feature{feature.NewTestFeature("test", test.roles...)},
 			}, []record.Record{test.node}, startTime)
 			require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
@@ -38,7 +39,7 @@ func TestNewBootNeedsTheSameMachineAndNoRemainingProcess(t *testing.T) {
 		"an earlier release reboots":    {nil, nil, address, nil, "^admitted$"},
 		"an upgrade by a reboot":        {nil, newOrigin("m"), address, nil, "^check /run$"},
 	} {
-		leader := loadLeader(t, verifyInsecurely, []record.Record{&record.Host{Name: "host", BootId: recordedBootID, HandoffAddress: address, Origin: test.recorded}})
+		leader := coretest.LoadLeader(t, coretest.VerifyInsecurely, []record.Record{&record.Host{Name: "host", BootId: recordedBootID, HandoffAddress: address, Origin: test.recorded}})
 		answer := "admitted"
 		if check, err := leader.AdmitHost("host", &nodepb.HostHello{BootId: 2, HandoffAddress: test.address, Origin: test.current, BootCheck: test.check}); err != nil {
 			answer = err.Error()

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 )
@@ -14,28 +16,28 @@ import (
 func TestGuestThatPowersOffAfterTheTimeoutOfARebootStartsAgain(t *testing.T) {
 	for name, test := range map[string]struct {
 		shutdownDelay time.Duration
-		afterTimeout  func(*cluster)
+		afterTimeout  func(*coretest.Cluster)
 		expectedHosts []string
 	}{
-		"same leader": {15 * time.Second, func(*cluster) {}, []string{"host-0"}},
-		"next leader": {15 * time.Second, func(c *cluster) { c.restartController(10 * time.Second) }, []string{"host-0"}},
-		"later stop": {40 * time.Second, func(c *cluster) {
-			requireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true, TimeoutNs: int64(5 * time.Second)}, codes.Aborted, "still runs")
+		"same leader": {15 * time.Second, func(*coretest.Cluster) {}, []string{"host-0"}},
+		"next leader": {15 * time.Second, func(c *coretest.Cluster) { c.RestartController(10 * time.Second) }, []string{"host-0"}},
+		"later stop": {40 * time.Second, func(c *coretest.Cluster) {
+			coretest.RequireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true, TimeoutNs: int64(5 * time.Second)}, codes.Aborted, "still runs")
 		}, nil},
-		"restored records": {15 * time.Second, func(c *cluster) { c.restoreEtcd(c.takeMarkedBackup()) }, nil},
-		"an hour later":    {time.Hour, func(*cluster) {}, nil},
+		"restored records": {15 * time.Second, func(c *coretest.Cluster) { c.RestoreEtcd(c.TakeMarkedBackup()) }, nil},
+		"an hour later":    {time.Hour, func(*coretest.Cluster) {}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 1, 3)
-			created := c.createRestartingVM("vm", "host-0")
-			c.hosts[0].ShutdownDelay = test.shutdownDelay
+			c := coretest.NewCluster(t, 1, 1, 3)
+			created := c.CreateRestartingVM("vm", "host-0")
+			c.Hosts[0].ShutdownDelay = test.shutdownDelay
 			request := &apiv1.StopVmRequest{Name: "vm", Restart: true, Wait: true, TimeoutNs: int64(10 * time.Second)}
-			requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "still runs")
-			c.requireRunningHosts(created, "host-0")
+			coretest.RequireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "still runs")
+			c.RequireRunningHosts(created, "host-0")
 			test.afterTimeout(c)
-			c.sleep(test.shutdownDelay + time.Minute)
-			c.requireRunningHosts(created, test.expectedHosts...)
-			require.Equal(t, test.expectedHosts != nil, c.getVM("vm").GrantNumber > created.GrantNumber)
+			c.Sleep(test.shutdownDelay + time.Minute)
+			c.RequireRunningHosts(created, test.expectedHosts...)
+			require.Equal(t, test.expectedHosts != nil, c.GetVM("vm").GrantNumber > created.GrantNumber)
 		})
 	}
 }

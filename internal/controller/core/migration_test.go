@@ -8,188 +8,156 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/handoff"
-	"drainless/internal/testing/simhost"
 )
-
-const (
-	stateRunning = apiv1.VmState_VM_STATE_RUNNING
-	stateLost    = apiv1.VmState_VM_STATE_LOST
-	stateStopped = apiv1.VmState_VM_STATE_STOPPED
-	statePaused  = apiv1.VmState_VM_STATE_PAUSED
-
-	migrationCompleted    = apiv1.MigrationState_MIGRATION_STATE_COMPLETED
-	migrationInDoubt      = apiv1.MigrationState_MIGRATION_STATE_IN_DOUBT
-	migrationUnresolvable = apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE
-	migrationFinishing    = apiv1.MigrationState_MIGRATION_STATE_FINISHING
-	migrationAbandoned    = apiv1.MigrationState_MIGRATION_STATE_ABANDONED
-)
-
-// injectAt runs fault once, just after h has sent its next message of kind.
-func (c *cluster) injectAt(h *simhost.Host, kind handoff.Kind, fault func()) {
-	h.OnPhase = func(sent handoff.Kind) {
-		if sent == kind {
-			h.OnPhase = nil
-			c.world.Schedule(0, fault)
-		}
-	}
-}
-
-func (c *cluster) startMigration(name, destination string) {
-	c.t.Helper()
-	mustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: name, Destination: destination})
-}
-
-func (c *cluster) migrateVM(name, destination string) *apiv1.MigrateVmResponse {
-	c.t.Helper()
-	return mustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: name, Destination: destination, Wait: true})
-}
 
 func TestMigrationWritesTwiceAndRaisesTheGrant(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	require.EqualValues(t, 1, c.createVM("vm", "host-0").GrantNumber)
-	before := c.writeCount
-	drain := c.waitForDrain(c.drainHosts(1, "host-0"))
+	c := coretest.NewCluster(t, 1, 2, 3)
+	require.EqualValues(t, 1, c.CreateVM("vm", "host-0").GrantNumber)
+	before := c.WriteCount
+	drain := c.WaitForDrain(c.DrainHosts(1, "host-0"))
 	require.EqualValues(t, 1, drain.CompletedCount)
 	// The drain: host, wave and request, then host and wave, then wave. The attempt: VM and attempt, twice, and the wave's count.
-	require.Equal(t, 6+5, c.writeCount-before)
+	require.Equal(t, 6+5, c.WriteCount-before)
 
-	migration := c.getLastMigration()
-	require.Equal(t, migrationCompleted, migration.State)
+	migration := c.GetLastMigration()
+	require.Equal(t, coretest.MigrationCompleted, migration.State)
 	require.Equal(t, apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED, migration.Result.Outcome)
 	require.Positive(t, migration.HoldNs)
-	moved := c.getVM("vm")
+	moved := c.GetVM("vm")
 	require.Equal(t, "host-1", moved.Host)
 	require.EqualValues(t, 2, moved.GrantNumber)
 	require.EqualValues(t, 1, moved.MigrationCount)
 }
 
 func TestFailedAttemptRetriesOnAnotherDestination(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	c.createVM("vm", "host-0")
-	c.hosts[1].FailsLaunches = true
-	response := c.migrateVM("vm", "")
+	c := coretest.NewCluster(t, 1, 3, 3)
+	c.CreateVM("vm", "host-0")
+	c.Hosts[1].FailsLaunches = true
+	response := c.MigrateVM("vm", "")
 	require.Len(t, response.Attempts, 2)
 	require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_REFUSED, response.Attempts[0].State)
 	require.Equal(t, "host-2", response.Vm.Host)
 
 	request := &apiv1.MigrateVmRequest{Name: "vm", Destination: "host-1", MaxAttemptCount: 4, Wait: true}
-	requireRefusal(c, (*core.Core).MigrateVM, request, codes.Aborted, "could not be launched")
-	c.sleep(time.Minute)
-	require.Len(t, c.listMigrations(&apiv1.ListMigrationsRequest{}), 6)
-	require.Zero(t, c.getHost("host-1").UsedMemoryBytes)
+	coretest.RequireRefusal(c, (*core.Core).MigrateVM, request, codes.Aborted, "could not be launched")
+	c.Sleep(time.Minute)
+	require.Len(t, c.ListMigrations(&apiv1.ListMigrationsRequest{}), 6)
+	require.Zero(t, c.GetHost("host-1").UsedMemoryBytes)
 }
 
 func TestCancelEndsTheRequest(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	c.startMigration("vm", "")
-	id := c.getLastMigration().Id
-	cancelled := mustCall(c, (*core.Core).CancelMigration, &apiv1.CancelMigrationRequest{Id: id, Wait: true})
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.StartMigration("vm", "")
+	id := c.GetLastMigration().Id
+	cancelled := coretest.MustCall(c, (*core.Core).CancelMigration, &apiv1.CancelMigrationRequest{Id: id, Wait: true})
 	require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_CANCELLED, cancelled.State)
-	c.sleep(time.Minute)
-	require.Equal(t, id, c.getLastMigration().Id)
-	require.Equal(t, "host-0", c.getVM("vm").Host)
-	requireRefusal(c, (*core.Core).CancelMigration, &apiv1.CancelMigrationRequest{Id: id}, codes.FailedPrecondition, "already ended")
+	c.Sleep(time.Minute)
+	require.Equal(t, id, c.GetLastMigration().Id)
+	require.Equal(t, "host-0", c.GetVM("vm").Host)
+	coretest.RequireRefusal(c, (*core.Core).CancelMigration, &apiv1.CancelMigrationRequest{Id: id}, codes.FailedPrecondition, "already ended")
 }
 
 func TestInDoubtAttemptFreesItsSlotAndResolvesItself(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	c.createVMs(2, "host-0")
-	destination := c.hosts[1]
-	c.injectAt(destination, handoff.Kind_KIND_LOADED, func() { destination.IsIsolated = true })
-	drainID := c.drainHosts(1, "host-0")
-	paused := c.waitForVMState("vm-0", statePaused)
+	c := coretest.NewCluster(t, 1, 3, 3)
+	c.CreateVMs(2, "host-0")
+	destination := c.Hosts[1]
+	c.InjectAt(destination, handoff.Kind_KIND_LOADED, func() { destination.IsIsolated = true })
+	drainID := c.DrainHosts(1, "host-0")
+	paused := c.WaitForVMState("vm-0", coretest.StatePaused)
 	require.Contains(t, paused.Reason, "host-1 has not answered Commit")
 	require.Contains(t, paused.Remedy, "migration resolve")
-	c.waitUntil("the other VM has moved", func() bool { return c.getVM("vm-1").Host == "host-2" })
+	c.WaitUntil("the other VM has moved", func() bool { return c.GetVM("vm-1").Host == "host-2" })
 
-	c.restartController(time.Second)
-	c.sleep(10 * time.Second)
-	require.False(t, c.getHost("host-0").IsSafeToReboot)
-	require.Equal(t, "vm-0", c.getDrain(drainID).Blockers[0].VmName)
+	c.RestartController(time.Second)
+	c.Sleep(10 * time.Second)
+	require.False(t, c.GetHost("host-0").IsSafeToReboot)
+	require.Equal(t, "vm-0", c.GetDrain(drainID).Blockers[0].VmName)
 	destination.IsIsolated = false
-	require.EqualValues(t, 2, c.waitForDrain(drainID).CompletedCount)
-	c.waitForAgreement()
+	require.EqualValues(t, 2, c.WaitForDrain(drainID).CompletedCount)
+	c.WaitForAgreement()
 }
 
 func TestUnresolvableAttemptNeedsAnOperator(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	c.injectAt(c.hosts[0], handoff.Kind_KIND_COMMIT, c.hosts[1].PowerOff)
-	c.startMigration("vm", "")
-	c.waitForMigrationState(migrationInDoubt)
-	c.hosts[1].Start()
-	migration := c.waitForMigrationState(migrationUnresolvable)
-	c.sleep(time.Minute)
-	require.Equal(t, statePaused, c.getVM("vm").State)
-	requireRefusal(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"}, codes.FailedPrecondition, "--restart")
-	requireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"}, codes.FailedPrecondition, "force")
-	requireRefusal(c, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id}, codes.InvalidArgument, "restart")
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.InjectAt(c.Hosts[0], handoff.Kind_KIND_COMMIT, c.Hosts[1].PowerOff)
+	c.StartMigration("vm", "")
+	c.WaitForMigrationState(coretest.MigrationInDoubt)
+	c.Hosts[1].Start()
+	migration := c.WaitForMigrationState(coretest.MigrationUnresolvable)
+	c.Sleep(time.Minute)
+	require.Equal(t, coretest.StatePaused, c.GetVM("vm").State)
+	coretest.RequireRefusal(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"}, codes.FailedPrecondition, "--restart")
+	coretest.RequireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"}, codes.FailedPrecondition, "force")
+	coretest.RequireRefusal(c, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id}, codes.InvalidArgument, "restart")
 
-	restarted := mustCall(c, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id, Restart: true, Wait: true})
+	restarted := coretest.MustCall(c, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id, Restart: true, Wait: true})
 	require.EqualValues(t, 3, restarted.GrantNumber)
-	require.Equal(t, migrationAbandoned, c.getLastMigration().State)
-	c.waitForAgreement()
+	require.Equal(t, coretest.MigrationAbandoned, c.GetLastMigration().State)
+	c.WaitForAgreement()
 }
 
 func TestResolveWaitsForADestinationThatMightRunTheVM(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	created := c.createVM("vm", "host-0")
-	destination := c.hosts[1]
-	c.injectAt(destination, handoff.Kind_KIND_LOADED, func() {
+	c := coretest.NewCluster(t, 1, 3, 3)
+	created := c.CreateVM("vm", "host-0")
+	destination := c.Hosts[1]
+	c.InjectAt(destination, handoff.Kind_KIND_LOADED, func() {
 		destination.IsIsolated = true
-		c.setReachable(destination, false)
+		c.SetReachable(destination, false)
 	})
-	c.startMigration("vm", "host-1")
-	migration := c.waitForMigrationState(migrationInDoubt)
-	mustCall(c, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id, Restart: true})
-	c.sleep(time.Minute)
-	require.Empty(t, c.world.ListRunningHosts(created.Spec.Id))
-	require.Contains(t, c.getVM("vm").Remedy, "host confirm-down host-1")
+	c.StartMigration("vm", "host-1")
+	migration := c.WaitForMigrationState(coretest.MigrationInDoubt)
+	coretest.MustCall(c, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id, Restart: true})
+	c.Sleep(time.Minute)
+	require.Empty(t, c.World.ListRunningHosts(created.Spec.Id))
+	require.Contains(t, c.GetVM("vm").Remedy, "host confirm-down host-1")
 
-	c.setReachable(destination, true)
-	c.waitForVMState("vm", stateRunning)
-	c.waitForAgreement()
+	c.SetReachable(destination, true)
+	c.WaitForVMState("vm", coretest.StateRunning)
+	c.WaitForAgreement()
 }
 
 func TestMigrationIsNotCompleteBeforeBothSidesReport(t *testing.T) {
 	for _, silentIndex := range []int{0, 1} {
-		c := newCluster(t, 1, 2, 3)
-		c.createVM("vm", "host-0")
-		silent := c.hosts[silentIndex]
-		c.injectAt(c.hosts[0], handoff.Kind_KIND_STATE, func() { c.setReachable(silent, false) })
-		drainID := c.drainHosts(1, "host-0")
-		c.sleep(time.Minute)
-		require.Equal(t, migrationFinishing, c.getLastMigration().State)
-		require.Contains(t, c.getLastMigration().Remedy, "confirm-down "+silent.Name)
-		require.Equal(t, "host-1", c.getVM("vm").Host)
-		require.Zero(t, c.getDrain(drainID).OpenCount)
-		require.False(t, c.getHost("host-0").IsSafeToReboot)
+		c := coretest.NewCluster(t, 1, 2, 3)
+		c.CreateVM("vm", "host-0")
+		silent := c.Hosts[silentIndex]
+		c.InjectAt(c.Hosts[0], handoff.Kind_KIND_STATE, func() { c.SetReachable(silent, false) })
+		drainID := c.DrainHosts(1, "host-0")
+		c.Sleep(time.Minute)
+		require.Equal(t, coretest.MigrationFinishing, c.GetLastMigration().State)
+		require.Contains(t, c.GetLastMigration().Remedy, "confirm-down "+silent.Name)
+		require.Equal(t, "host-1", c.GetVM("vm").Host)
+		require.Zero(t, c.GetDrain(drainID).OpenCount)
+		require.False(t, c.GetHost("host-0").IsSafeToReboot)
 
-		c.setReachable(silent, true)
-		require.EqualValues(t, 1, c.waitForDrain(drainID).CompletedCount)
+		c.SetReachable(silent, true)
+		require.EqualValues(t, 1, c.WaitForDrain(drainID).CompletedCount)
 	}
 }
 
 func TestNewLeaderFinishesAnAttemptWhoseArrivalOnlyTheVMRecords(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	c.injectAt(c.hosts[0], handoff.Kind_KIND_STATE, func() { c.setReachable(c.hosts[0], false) })
-	c.startMigration("vm", "host-1")
-	c.waitForMigrationState(migrationFinishing)
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.InjectAt(c.Hosts[0], handoff.Kind_KIND_STATE, func() { c.SetReachable(c.Hosts[0], false) })
+	c.StartMigration("vm", "host-1")
+	c.WaitForMigrationState(coretest.MigrationFinishing)
 	// The stop writes the VM with its new owner, and does not write the attempt.
-	c.setReachable(c.hosts[1], false)
-	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"})
-	c.sleep(time.Second)
-	c.restartController(time.Second)
-	c.setReachable(c.hosts[0], true)
-	c.setReachable(c.hosts[1], true)
-	c.sleep(time.Minute)
-	require.Equal(t, stateStopped, c.getVM("vm").State)
-	require.Equal(t, migrationCompleted, c.getLastMigration().State)
+	c.SetReachable(c.Hosts[1], false)
+	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"})
+	c.Sleep(time.Second)
+	c.RestartController(time.Second)
+	c.SetReachable(c.Hosts[0], true)
+	c.SetReachable(c.Hosts[1], true)
+	c.Sleep(time.Minute)
+	require.Equal(t, coretest.StateStopped, c.GetVM("vm").State)
+	require.Equal(t, coretest.MigrationCompleted, c.GetLastMigration().State)
 }
 
 func TestSourcePowerLossAtCommit(t *testing.T) {
@@ -199,73 +167,73 @@ func TestSourcePowerLossAtCommit(t *testing.T) {
 		vm        apiv1.VmState
 		migration apiv1.MigrationState
 	}{
-		"before Commit": {1, handoff.Kind_KIND_LOADED, stateLost, migrationAbandoned},
-		"after Commit":  {0, handoff.Kind_KIND_COMMIT, stateRunning, migrationCompleted},
+		"before Commit": {1, handoff.Kind_KIND_LOADED, coretest.StateLost, coretest.MigrationAbandoned},
+		"after Commit":  {0, handoff.Kind_KIND_COMMIT, coretest.StateRunning, coretest.MigrationCompleted},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 2, 3)
-			c.createVM("vm", "host-0")
-			c.injectAt(c.hosts[test.sender], test.kind, func() {
-				c.hosts[0].PowerOff()
-				c.world.Schedule(time.Second, c.hosts[0].Start)
+			c := coretest.NewCluster(t, 1, 2, 3)
+			c.CreateVM("vm", "host-0")
+			c.InjectAt(c.Hosts[test.sender], test.kind, func() {
+				c.Hosts[0].PowerOff()
+				c.World.Schedule(time.Second, c.Hosts[0].Start)
 			})
-			c.startMigration("vm", "")
-			c.waitForMigrationState(test.migration)
-			require.Equal(t, test.vm, c.getVM("vm").State)
-			mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true})
-			c.waitForAgreement()
+			c.StartMigration("vm", "")
+			c.WaitForMigrationState(test.migration)
+			require.Equal(t, test.vm, c.GetVM("vm").State)
+			coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true})
+			c.WaitForAgreement()
 		})
 	}
 }
 
 func TestDestinationIsUnsafeWhileItsSourceHasNotAcknowledged(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	c.createVM("vm", "host-0")
-	source := c.hosts[0]
-	c.injectAt(source, handoff.Kind_KIND_COMMIT, func() { source.IsIsolated = true })
-	c.migrateVM("vm", "host-1")
-	drainID := c.drainHosts(1, "host-1")
-	c.sleep(time.Minute)
-	require.Equal(t, "host-2", c.getVM("vm").Host)
-	require.Contains(t, c.getHost("host-1").UnsafeReason, "host-0 has not acknowledged")
+	c := coretest.NewCluster(t, 1, 3, 3)
+	c.CreateVM("vm", "host-0")
+	source := c.Hosts[0]
+	c.InjectAt(source, handoff.Kind_KIND_COMMIT, func() { source.IsIsolated = true })
+	c.MigrateVM("vm", "host-1")
+	drainID := c.DrainHosts(1, "host-1")
+	c.Sleep(time.Minute)
+	require.Equal(t, "host-2", c.GetVM("vm").Host)
+	require.Contains(t, c.GetHost("host-1").UnsafeReason, "host-0 has not acknowledged")
 
 	source.PowerOff()
-	c.sleep(time.Second)
-	c.confirmDown(source)
-	require.EqualValues(t, 1, c.waitForDrain(drainID).EmptiedHostCount)
+	c.Sleep(time.Second)
+	c.ConfirmDown(source)
+	require.EqualValues(t, 1, c.WaitForDrain(drainID).EmptiedHostCount)
 }
 
 func TestWronglyConfirmedSourceReturnsInDoubt(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	source := c.hosts[0]
-	c.injectAt(source, handoff.Kind_KIND_COMMIT, func() {
-		c.hosts[1].PowerOff()
-		c.hosts[1].Start()
-		c.setReachable(source, false)
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	source := c.Hosts[0]
+	c.InjectAt(source, handoff.Kind_KIND_COMMIT, func() {
+		c.Hosts[1].PowerOff()
+		c.Hosts[1].Start()
+		c.SetReachable(source, false)
 	})
-	c.startMigration("vm", "")
-	c.sleep(time.Second)
-	c.confirmDown(source)
-	c.waitForVMState("vm", stateLost)
-	c.setReachable(source, true)
-	migration := c.waitForMigrationState(migrationUnresolvable)
-	mustCall(c, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id, Restart: true, Wait: true})
-	c.waitForAgreement()
+	c.StartMigration("vm", "")
+	c.Sleep(time.Second)
+	c.ConfirmDown(source)
+	c.WaitForVMState("vm", coretest.StateLost)
+	c.SetReachable(source, true)
+	migration := c.WaitForMigrationState(coretest.MigrationUnresolvable)
+	coretest.MustCall(c, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id, Restart: true, Wait: true})
+	c.WaitForAgreement()
 }
 
 func TestHistoryIsBoundedAndPaged(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.config.MigrationHistory = 5
-	c.restartController(0)
-	c.createVM("vm", "")
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.Config.MigrationHistory = 5
+	c.RestartController(0)
+	c.CreateVM("vm", "")
 	for range 12 {
-		c.migrateVM("vm", "")
+		c.MigrateVM("vm", "")
 	}
 	for _, newestFirst := range []bool{false, true} {
 		var sequences []uint64
 		for page := (&apiv1.Page{Size: 2}); ; {
-			response := readHistory(c, (*core.Core).ListMigrations, &apiv1.ListMigrationsRequest{Page: page, AfterSequence: 7, NewestFirst: newestFirst})
+			response := coretest.ReadHistory(c, (*core.Core).ListMigrations, &apiv1.ListMigrationsRequest{Page: page, AfterSequence: 7, NewestFirst: newestFirst})
 			for _, migration := range response.Migrations {
 				sequences = append(sequences, migration.Sequence)
 			}
@@ -276,81 +244,75 @@ func TestHistoryIsBoundedAndPaged(t *testing.T) {
 		require.ElementsMatch(t, []uint64{8, 9, 10, 11, 12}, sequences)
 		require.Equal(t, newestFirst, sequences[0] == 12)
 	}
-	c.restartController(0)
-	require.Len(t, c.listMigrations(&apiv1.ListMigrationsRequest{}), 6)
-}
-
-// restoreEtcd restarts the controller on an earlier copy of its records.
-func (c *cluster) restoreEtcd(backup map[string][]byte) {
-	c.term, c.etcd = nil, maps.Clone(backup)
-	c.startController()
+	c.RestartController(0)
+	require.Len(t, c.ListMigrations(&apiv1.ListMigrationsRequest{}), 6)
 }
 
 func TestRestoredEtcdFollowsTheHosts(t *testing.T) {
-	c := newCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-0")
-	backups := []map[string][]byte{maps.Clone(c.etcd)}
-	c.startMigration("vm", "host-1")
-	backups = append(backups, maps.Clone(c.etcd))
-	c.waitForAgreement()
-	c.migrateVM("vm", "host-2")
-	unknown := c.createVM("unknown", "host-3")
+	c := coretest.NewCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-0")
+	backups := []map[string][]byte{maps.Clone(c.Etcd)}
+	c.StartMigration("vm", "host-1")
+	backups = append(backups, maps.Clone(c.Etcd))
+	c.WaitForAgreement()
+	c.MigrateVM("vm", "host-2")
+	unknown := c.CreateVM("unknown", "host-3")
 
 	for index, backup := range backups {
-		current := c.getVM("vm")
-		c.restoreEtcd(backup)
-		c.waitForAgreement()
-		require.Equal(t, current.Host, c.getVM("vm").Host)
-		require.Greater(t, c.migrateVM("vm", []string{"host-3", "host-0"}[index]).Vm.GrantNumber, current.GrantNumber)
+		current := c.GetVM("vm")
+		c.RestoreEtcd(backup)
+		c.WaitForAgreement()
+		require.Equal(t, current.Host, c.GetVM("vm").Host)
+		require.Greater(t, c.MigrateVM("vm", []string{"host-3", "host-0"}[index]).Vm.GrantNumber, current.GrantNumber)
 	}
-	require.Equal(t, []string{"host-3"}, c.world.ListRunningHosts(unknown.Spec.Id))
-	require.Equal(t, "host-3", c.getVM("unknown").Host)
-	require.Equal(t, 2, c.stores[0].GetReplicaCount())
+	require.Equal(t, []string{"host-3"}, c.World.ListRunningHosts(unknown.Spec.Id))
+	require.Equal(t, "host-3", c.GetVM("unknown").Host)
+	require.Equal(t, 2, c.Stores[0].GetReplicaCount())
 }
 
 func TestDiskWithoutARecordIsKept(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	backup := maps.Clone(c.etcd)
-	c.createDisks(1)
-	c.waitForRedundancy()
-	replicaCount := c.stores[0].GetReplicaCount()
-	c.restoreEtcd(backup)
-	c.sleep(time.Minute)
-	require.Equal(t, replicaCount, c.stores[0].GetReplicaCount())
-	require.EqualValues(t, replicaCount, c.getStore("store-0").OrphanSegmentCount)
+	c := coretest.NewCluster(t, 1, 1, 3)
+	backup := maps.Clone(c.Etcd)
+	c.CreateDisks(1)
+	c.WaitForRedundancy()
+	replicaCount := c.Stores[0].GetReplicaCount()
+	c.RestoreEtcd(backup)
+	c.Sleep(time.Minute)
+	require.Equal(t, replicaCount, c.Stores[0].GetReplicaCount())
+	require.EqualValues(t, replicaCount, c.GetStore("store-0").OrphanSegmentCount)
 }
 
 func TestStaleRecordStartsNoSecondCopy(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	created := c.createVM("vm", "host-0")
-	backup := maps.Clone(c.etcd)
-	c.migrateVM("vm", "host-1")
-	c.migrateVM("vm", "host-2")
-	c.setReachable(c.hosts[2], false)
-	c.restoreEtcd(backup)
-	c.waitForVMState("vm", apiv1.VmState_VM_STATE_UNKNOWN)
-	require.EqualValues(t, 1, c.term.core.GetClusterStatus().LostVmCount)
+	c := coretest.NewCluster(t, 1, 3, 3)
+	created := c.CreateVM("vm", "host-0")
+	backup := maps.Clone(c.Etcd)
+	c.MigrateVM("vm", "host-1")
+	c.MigrateVM("vm", "host-2")
+	c.SetReachable(c.Hosts[2], false)
+	c.RestoreEtcd(backup)
+	c.WaitForVMState("vm", apiv1.VmState_VM_STATE_UNKNOWN)
+	require.EqualValues(t, 1, c.Term.Core.GetClusterStatus().LostVmCount)
 
 	// Only the replicas know of host-2's grant.
-	mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
-	c.sleep(time.Minute)
-	require.Contains(t, c.getVM("vm").Reason, "host-2")
-	c.setReachable(c.hosts[2], true)
-	c.waitForAgreement()
-	require.Equal(t, []string{"host-2"}, c.world.ListRunningHosts(created.Spec.Id))
-	require.EqualValues(t, 3, c.getVM("vm").GrantNumber)
-	c.migrateVM("vm", "")
+	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+	c.Sleep(time.Minute)
+	require.Contains(t, c.GetVM("vm").Reason, "host-2")
+	c.SetReachable(c.Hosts[2], true)
+	c.WaitForAgreement()
+	require.Equal(t, []string{"host-2"}, c.World.ListRunningHosts(created.Spec.Id))
+	require.EqualValues(t, 3, c.GetVM("vm").GrantNumber)
+	c.MigrateVM("vm", "")
 }
 
 func TestStopBehindAnUnresolvableAttemptNamesItsRemedy(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	c.injectAt(c.hosts[0], handoff.Kind_KIND_COMMIT, c.hosts[1].PowerOff)
-	c.startMigration("vm", "")
-	c.waitForMigrationState(migrationInDoubt)
-	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"})
-	c.hosts[1].Start()
-	require.Contains(t, c.waitForMigrationState(migrationUnresolvable).Remedy, "vm stop vm --force")
-	require.Equal(t, stateStopped, mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true}).State)
-	c.waitForAgreement()
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.InjectAt(c.Hosts[0], handoff.Kind_KIND_COMMIT, c.Hosts[1].PowerOff)
+	c.StartMigration("vm", "")
+	c.WaitForMigrationState(coretest.MigrationInDoubt)
+	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm"})
+	c.Hosts[1].Start()
+	require.Contains(t, c.WaitForMigrationState(coretest.MigrationUnresolvable).Remedy, "vm stop vm --force")
+	require.Equal(t, coretest.StateStopped, coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true}).State)
+	c.WaitForAgreement()
 }

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
@@ -26,75 +28,75 @@ func listLongHostNames(firstIndex, count int) (names []string) {
 	return names
 }
 
-func (c *cluster) sendHostMessage(name string, message *nodepb.HostMessage) {
-	c.term.apply(func(leader *core.Core) { leader.HandleHostMessage(name, message) })
+func sendHostMessage(c *coretest.Cluster, name string, message *nodepb.HostMessage) {
+	c.Term.Apply(func(leader *core.Core) { leader.HandleHostMessage(name, message) })
 }
 
 func TestUnknownFieldsOfAResultAreNotStored(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	created := c.createVM("vm", "host-0")
-	c.startMigration("vm", "host-1")
+	c := coretest.NewCluster(t, 1, 2, 3)
+	created := c.CreateVM("vm", "host-0")
+	c.StartMigration("vm", "host-1")
 	expected := &apiv1.AttemptResult{
-		VmId: created.Spec.Id, AttemptId: c.waitForMigrationState(apiv1.MigrationState_MIGRATION_STATE_IN_PROGRESS).Id,
+		VmId: created.Spec.Id, AttemptId: c.WaitForMigrationState(apiv1.MigrationState_MIGRATION_STATE_IN_PROGRESS).Id,
 		Outcome: apiv1.AttemptOutcome_ATTEMPT_OUTCOME_CANCELLED, Metrics: &apiv1.AttemptMetrics{SentBytes: 1},
 	}
 	result := proto.CloneOf(expected)
 	unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 2<<20))
 	result.ProtoReflect().SetUnknown(unknownField)
 	result.Metrics.ProtoReflect().SetUnknown(unknownField)
-	c.hosts[0].Kill()
-	c.sendHostMessage("host-0", &nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
-	c.sleep(time.Second)
-	require.True(t, proto.Equal(expected, c.getLastMigration().Result))
+	c.Hosts[0].Kill()
+	sendHostMessage(c, "host-0", &nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
+	c.Sleep(time.Second)
+	require.True(t, proto.Equal(expected, c.GetLastMigration().Result))
 }
 
 func TestStartFailsIfItsHostNamesTooManyUnclearedHosts(t *testing.T) {
 	for name, test := range map[string]struct{ earlierCount, lastCount int }{"in one reply": {0, 20_000}, "in two replies": {100, 2000}} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 2, 3)
-			c.createVM("vm", "host-0")
-			mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
+			c := coretest.NewCluster(t, 1, 2, 3)
+			c.CreateVM("vm", "host-0")
+			coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true})
 			var unansweredID uint64
-			session := c.term.sessions["host-0"]
-			receive := c.term.receivers[session]
-			c.term.receivers[session] = func(message proto.Message) {
+			session := c.Term.Sessions["host-0"]
+			receive := c.Term.Receivers[session]
+			c.Term.Receivers[session] = func(message proto.Message) {
 				if command := message.(*nodepb.HostCommand); command.GetStart() != nil {
 					unansweredID = command.CommandId
 				} else {
 					receive(message)
 				}
 			}
-			mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Host: "host-0"})
+			coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Host: "host-0"})
 			replyWithNames := func(names []string) {
-				c.waitUntil("host-0 has a start", func() bool { return unansweredID != 0 })
+				c.WaitUntil("host-0 has a start", func() bool { return unansweredID != 0 })
 				reply := &nodepb.CommandReply{CommandId: unansweredID, Error: "uncleared", UnclearedHosts: names}
 				unansweredID = 0
-				c.sendHostMessage("host-0", &nodepb.HostMessage{Body: &nodepb.HostMessage_Reply{Reply: reply}})
-				c.sleep(tickInterval)
+				sendHostMessage(c, "host-0", &nodepb.HostMessage{Body: &nodepb.HostMessage_Reply{Reply: reply}})
+				c.Sleep(coretest.TickInterval)
 			}
 			if names := listLongHostNames(0, test.earlierCount); len(names) > 0 {
 				replyWithNames(names)
 				for _, name := range names {
-					mustCall(c, (*core.Core).ConfirmHostDown, &apiv1.ConfirmHostDownRequest{Name: name})
+					coretest.MustCall(c, (*core.Core).ConfirmHostDown, &apiv1.ConfirmHostDownRequest{Name: name})
 				}
 			}
 			replyWithNames(listLongHostNames(test.earlierCount, test.lastCount))
-			require.Contains(t, c.getVM("vm").Reason, "expected at most 2048")
-			c.term.receivers[session] = receive
-			c.waitForVMState("vm", stateRunning)
+			require.Contains(t, c.GetVM("vm").Reason, "expected at most 2048")
+			c.Term.Receivers[session] = receive
+			c.WaitForVMState("vm", coretest.StateRunning)
 		})
 	}
 }
 
 func TestWaveRecordsABoundedNumberOfOutsideHosts(t *testing.T) {
 	const limit = 4096
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	c.startWave(newHookPolicy(1), "host-0")
-	c.waitForPhase(hostSafe)
-	c.sleep(time.Second)
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	c.Sleep(time.Second)
 	getStoredWave := func() (stored *record.Wave) {
-		for _, value := range c.decodeRecords() {
+		for _, value := range c.DecodeRecords() {
 			if w, isWave := value.(*record.Wave); isWave {
 				stored = w
 			}
@@ -103,16 +105,16 @@ func TestWaveRecordsABoundedNumberOfOutsideHosts(t *testing.T) {
 	}
 	stored := getStoredWave()
 	stored.OutsideLossHosts = listLongHostNames(0, limit)
-	c.etcd[stored.GetKey()] = record.Encode(stored).Value
-	c.restartController(0)
-	c.sleep(time.Second)
-	c.hosts[1].Reboot(0)
-	c.waitForVMState("vm", apiv1.VmState_VM_STATE_LOST)
-	c.sleep(time.Second)
+	c.Etcd[stored.GetKey()] = record.Encode(stored).Value
+	c.RestartController(0)
+	c.Sleep(time.Second)
+	c.Hosts[1].Reboot(0)
+	c.WaitForVMState("vm", apiv1.VmState_VM_STATE_LOST)
+	c.Sleep(time.Second)
 
-	require.EqualValues(t, 1, c.getWave().LostVmCount)
+	require.EqualValues(t, 1, c.GetWave().LostVmCount)
 	require.Equal(t, limit, len(getStoredWave().OutsideLossHosts)) //nolint:testifylint // Len would print every name.
-	requireRefusal(c, asQuery((*core.Core).ListVMs), &apiv1.ListVmsRequest{LostInWaveId: c.getWave().Id}, codes.FailedPrecondition, "--all")
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).ListVMs), &apiv1.ListVmsRequest{LostInWaveId: c.GetWave().Id}, codes.FailedPrecondition, "--all")
 }
 
 func TestPageOfLargeVMsFitsOneMessage(t *testing.T) {
@@ -122,13 +124,13 @@ func TestPageOfLargeVMsFitsOneMessage(t *testing.T) {
 		spec := &apiv1.VmSpec{Id: index + 1, Name: fmt.Sprintf("vm-%04d", index), Pool: strings.Repeat("p", 15<<10)}
 		records = append(records, &record.Vm{Spec: spec})
 	}
-	leader := loadLeader(t, verifyInsecurely, records)
+	leader := coretest.LoadLeader(t, coretest.VerifyInsecurely, records)
 	listedCount := 0
 	for page := (&apiv1.Page{Size: vmCount}); listedCount == 0 || page.Token != ""; {
 		response, err := leader.ListVMs(&apiv1.ListVmsRequest{Page: page})
 		require.NoError(t, err)
 		require.NotEmpty(t, response.Vms)
-		require.Less(t, proto.Size(response), 17*mebibyte)
+		require.Less(t, proto.Size(response), 17*coretest.Mebibyte)
 		listedCount, page.Token = listedCount+len(response.Vms), response.NextPageToken
 	}
 	require.Equal(t, vmCount, listedCount)

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,376 +8,318 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/record"
 	"drainless/internal/handoff"
-	"drainless/internal/rpc/nodepb"
 )
 
-// newSharedCluster returns a cluster in which host-N and store-N are on machine-N.
-func newSharedCluster(t testing.TB, seed uint64, hostCount, storeCount int) *cluster {
-	c := newCluster(t, seed, hostCount, storeCount)
-	for index, h := range c.hosts {
-		h.Origin = &nodepb.Origin{MachineId: fmt.Sprint("machine-", index)}
-		if index < storeCount {
-			c.stores[index].Origin = h.Origin
-		}
-	}
-	c.restartController(0)
-	c.sleep(2 * time.Second)
-	return c
-}
-
-func (c *cluster) listSafeHosts() (names []string) {
-	for _, h := range read(c, (*core.Core).ListHosts, &apiv1.ListHostsRequest{}).Hosts {
-		if h.IsSafeToReboot {
-			names = append(names, h.Name)
-		}
-	}
-	return names
-}
-
-func (c *cluster) cordonHosts(names ...string) {
-	c.t.Helper()
-	mustCall(c, asQuery((*core.Core).CordonHosts), &apiv1.CordonHostsRequest{Names: names})
-}
-
-func newMaintenanceRequest(name string) *apiv1.SetStoreMaintenanceRequest {
-	return &apiv1.SetStoreMaintenanceRequest{Name: name, DurationNs: int64(24 * time.Hour)}
-}
-
 func TestRollingRebootNeverHasTwoSafeMachinesOfAQuorum(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.drainHosts(1, "host-0", "host-1", "host-2")
-	for index, h := range c.hosts[:3] {
-		c.waitUntil(h.Name+" is safe", func() bool {
-			safeNames := c.listSafeHosts()
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	c.DrainHosts(1, "host-0", "host-1", "host-2")
+	for index, h := range c.Hosts[:3] {
+		c.WaitUntil(h.Name+" is safe", func() bool {
+			safeNames := c.ListSafeHosts()
 			require.LessOrEqual(t, len(safeNames), 1, safeNames)
 			return slices.Contains(safeNames, h.Name)
 		})
-		c.stores[index].Kill()
+		c.Stores[index].Kill()
 		h.Reboot(time.Second)
-		c.sleep(2 * time.Second)
-		c.stores[index].Start()
+		c.Sleep(2 * time.Second)
+		c.Stores[index].Start()
 	}
 }
 
 func TestCordonedMachineOfAQuorumIsSafeOnlyOnceItIsReleased(t *testing.T) {
-	c := newSharedCluster(t, 1, 5, 3)
-	c.createVM("vm", "host-4")
-	c.cordonHosts("host-0")
-	require.Contains(t, c.getHost("host-0").UnsafeReason, "`host drain host-0` releases it")
-	c.cordonHosts("host-1", "host-3")
-	require.Equal(t, []string{"host-3"}, c.listSafeHosts())
-	c.uncordonHosts("host-3")
-	c.startWave(newHookPolicy(1), "host-0", "host-1", "host-3")
-	c.waitForPhase(hostSafe)
-	require.Equal(t, []string{"host-3"}, c.listSafeHosts())
+	c := coretest.NewSharedCluster(t, 1, 5, 3)
+	c.CreateVM("vm", "host-4")
+	c.CordonHosts("host-0")
+	require.Contains(t, c.GetHost("host-0").UnsafeReason, "`host drain host-0` releases it")
+	c.CordonHosts("host-1", "host-3")
+	require.Equal(t, []string{"host-3"}, c.ListSafeHosts())
+	c.UncordonHosts("host-3")
+	c.StartWave(coretest.NewHookPolicy(1), "host-0", "host-1", "host-3")
+	c.WaitForPhase(coretest.HostSafe)
+	require.Equal(t, []string{"host-3"}, c.ListSafeHosts())
 }
 
 func TestDisconnectedHostOfAWaveIsNotSafe(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.startWave(newHookPolicy(1), "host-0")
-	c.waitForPhase(hostSafe)
-	c.setReachable(c.hosts[0], false)
-	require.Empty(t, c.listWaveHosts(hostSafe))
-	require.Zero(t, mustCall(c, (*core.Core).GetWave, &apiv1.GetWaveRequest{}).SafeCount)
-	c.setReachable(c.hosts[0], true)
-	c.waitForPhase(hostSafe)
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	c.SetReachable(c.Hosts[0], false)
+	require.Empty(t, c.ListWaveHosts(coretest.HostSafe))
+	require.Zero(t, coretest.MustCall(c, (*core.Core).GetWave, &apiv1.GetWaveRequest{}).SafeCount)
+	c.SetReachable(c.Hosts[0], true)
+	c.WaitForPhase(coretest.HostSafe)
 }
 
 func TestRestoredWaveListsNoOccupiedHostAsSafe(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.startWave(newHookPolicy(1), "host-0")
-	c.waitForPhase(hostSafe)
-	c.sleep(time.Second)
-	backup := c.decodeRecords()
-	c.rebootClaimedHosts(time.Second, nil)
-	c.createVM("vm", "host-0")
-	c.replaceRecords(backup)
-	require.Contains(t, c.waitForWave(waveHalted).Reason, "restored from a backup")
-	c.controlWave(apiv1.WaveAction_WAVE_ACTION_RESUME)
-	c.restartController(0)
-	c.waitForPhase(hostSafe)
-	require.NoError(t, c.hosts[0].FindDependent())
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	c.Sleep(time.Second)
+	backup := c.DecodeRecords()
+	c.RebootClaimedHosts(time.Second, nil)
+	c.CreateVM("vm", "host-0")
+	c.ReplaceRecords(backup)
+	require.Contains(t, c.WaitForWave(coretest.WaveHalted).Reason, "restored from a backup")
+	c.ControlWave(apiv1.WaveAction_WAVE_ACTION_RESUME)
+	c.RestartController(0)
+	c.WaitForPhase(coretest.HostSafe)
+	require.NoError(t, c.Hosts[0].FindDependent())
 }
 
 func TestPatchedHostIsNotSafeDuringItsHealthCheck(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.startWave(&apiv1.WavePolicy{}, "host-0")
-	c.waitForPhase(hostSafe)
-	c.hosts[0].Reboot(time.Second)
-	c.sleep(tickInterval)
-	c.waitUntil("the host is done", func() bool {
-		require.Empty(t, c.listSafeHosts())
-		return len(c.listWaveHosts(hostDone)) > 0
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.StartWave(&apiv1.WavePolicy{}, "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	c.Hosts[0].Reboot(time.Second)
+	c.Sleep(coretest.TickInterval)
+	c.WaitUntil("the host is done", func() bool {
+		require.Empty(t, c.ListSafeHosts())
+		return len(c.ListWaveHosts(coretest.HostDone)) > 0
 	})
 }
 
 func TestNewDiskHasAtMostOneReplicaThatMayStop(t *testing.T) {
-	c := newSharedCluster(t, 1, 5, 5)
-	c.createVM("old", "host-0")
-	policy := newHookPolicy(2)
+	c := coretest.NewSharedCluster(t, 1, 5, 5)
+	c.CreateVM("old", "host-0")
+	policy := coretest.NewHookPolicy(2)
 	policy.FirstStageHostCount = 2
-	c.startWave(policy, "host-3", "host-4")
-	c.waitUntil("both hosts are safe", func() bool { return len(c.listWaveHosts(hostSafe)) == 2 })
-	c.createVM("new", "host-0")
-	require.LessOrEqual(t, c.stores[3].GetReplicaCount()+c.stores[4].GetReplicaCount(), 1)
-	require.Equal(t, []string{"host-3", "host-4"}, c.claimHosts(0))
+	c.StartWave(policy, "host-3", "host-4")
+	c.WaitUntil("both hosts are safe", func() bool { return len(c.ListWaveHosts(coretest.HostSafe)) == 2 })
+	c.CreateVM("new", "host-0")
+	require.LessOrEqual(t, c.Stores[3].GetReplicaCount()+c.Stores[4].GetReplicaCount(), 1)
+	require.Equal(t, []string{"host-3", "host-4"}, c.ClaimHosts(0))
 }
 
 func TestNewDiskIsRefusedIfItNeedsTwoStoresThatMayStop(t *testing.T) {
-	c := newSharedCluster(t, 1, 3, 3)
-	c.waitForDrain(c.drainHosts(1, "host-0"))
-	mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"))
-	requireRefusal(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: newSpec("vm")}, codes.ResourceExhausted, "may stop at any time")
-	c.uncordonHosts("host-0")
-	c.createVM("vm", "")
+	c := coretest.NewSharedCluster(t, 1, 3, 3)
+	c.WaitForDrain(c.DrainHosts(1, "host-0"))
+	coretest.MustCall(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"))
+	coretest.RequireRefusal(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: coretest.NewSpec("vm")}, codes.ResourceExhausted, "may stop at any time")
+	c.UncordonHosts("host-0")
+	c.CreateVM("vm", "")
 }
 
 func TestReleasedMachineCountsForAsLongAsItIsSafe(t *testing.T) {
-	c := newSharedCluster(t, 1, 3, 3)
-	c.createDisks(1)
-	c.waitForRedundancy()
-	c.waitForDrain(c.drainHosts(1, "host-0"))
-	c.sleep(61 * time.Minute)
-	require.Equal(t, []string{"host-0"}, c.listSafeHosts())
-	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	c := coretest.NewSharedCluster(t, 1, 3, 3)
+	c.CreateDisks(1)
+	c.WaitForRedundancy()
+	c.WaitForDrain(c.DrainHosts(1, "host-0"))
+	c.Sleep(61 * time.Minute)
+	require.Equal(t, []string{"host-0"}, c.ListSafeHosts())
+	coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
 }
 
 func TestMaintenanceOfADisconnectedStoreIsChecked(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	c.createDisks(1)
-	c.waitForRedundancy()
-	mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"))
-	c.unreachable["store-0"] = true
-	c.disconnectStore(c.stores[0])
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	c.WaitForRedundancy()
+	coretest.MustCall(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"))
+	c.Unreachable["store-0"] = true
+	c.DisconnectStore(c.Stores[0])
 	for range 2 {
-		requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-0"), codes.FailedPrecondition, "needs store node store-0")
-		c.restartController(0)
+		coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-0"), codes.FailedPrecondition, "needs store node store-0")
+		c.RestartController(0)
 	}
 }
 
 func TestReinstalledMachineKeepsItsQuorumCheck(t *testing.T) {
 	for _, isConfirmedDown := range []bool{true, false} {
-		c := newSharedCluster(t, 1, 4, 3)
-		c.createVM("vm", "host-3")
-		c.waitForDrain(c.drainHosts(1, "host-0"))
-		c.hosts[0].PowerOff()
-		if c.sleep(time.Second); isConfirmedDown {
-			c.confirmDown(c.hosts[0])
+		c := coretest.NewSharedCluster(t, 1, 4, 3)
+		c.CreateVM("vm", "host-3")
+		c.WaitForDrain(c.DrainHosts(1, "host-0"))
+		c.Hosts[0].PowerOff()
+		if c.Sleep(time.Second); isConfirmedDown {
+			c.ConfirmDown(c.Hosts[0])
 		}
-		successor := c.world.AddHost("host-4", 32*vmMemoryBytes, 8)
-		successor.Origin, c.hosts = c.hosts[0].Origin, append(c.hosts, successor)
-		c.sleep(time.Second)
-		require.Empty(t, c.listSafeHosts(), "the former name stands for a machine that is in service")
-		c.waitForDrain(c.drainHosts(1, "host-4"))
-		c.drainHosts(1, "host-1")
-		c.sleep(time.Second)
-		require.Equal(t, []string{"host-4"}, c.listSafeHosts())
+		successor := c.World.AddHost("host-4", 32*coretest.VMMemoryBytes, 8)
+		successor.Origin, c.Hosts = c.Hosts[0].Origin, append(c.Hosts, successor)
+		c.Sleep(time.Second)
+		require.Empty(t, c.ListSafeHosts(), "the former name stands for a machine that is in service")
+		c.WaitForDrain(c.DrainHosts(1, "host-4"))
+		c.DrainHosts(1, "host-1")
+		c.Sleep(time.Second)
+		require.Equal(t, []string{"host-4"}, c.ListSafeHosts())
 		successor.Kill()
-		c.sleep(2 * time.Second)
-		require.Empty(t, c.listSafeHosts())
+		c.Sleep(2 * time.Second)
+		require.Empty(t, c.ListSafeHosts())
 	}
 }
 
 func TestMachineThatIsRenamedDuringItsHookStaysReleased(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.startWave(newHookPolicy(1), "host-0")
-	c.waitForPhase(hostSafe)
-	require.Equal(t, []string{"host-0"}, c.claimHosts(0))
-	c.hosts[0].PowerOff()
-	c.sleep(time.Second)
-	successor := c.world.AddHost("host-4", 32*vmMemoryBytes, 8)
-	successor.Origin, c.hosts = c.hosts[0].Origin, append(c.hosts, successor)
-	c.sleep(time.Second)
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	require.Equal(t, []string{"host-0"}, c.ClaimHosts(0))
+	c.Hosts[0].PowerOff()
+	c.Sleep(time.Second)
+	successor := c.World.AddHost("host-4", 32*coretest.VMMemoryBytes, 8)
+	successor.Origin, c.Hosts = c.Hosts[0].Origin, append(c.Hosts, successor)
+	c.Sleep(time.Second)
 
-	c.drainHosts(1, "host-1")
-	c.sleep(time.Second)
-	require.NotContains(t, c.listSafeHosts(), "host-1")
-	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-	requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-4"}}, codes.FailedPrecondition, "its machine was host host-0")
+	c.DrainHosts(1, "host-1")
+	c.Sleep(time.Second)
+	require.NotContains(t, c.ListSafeHosts(), "host-1")
+	coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-4"}}, codes.FailedPrecondition, "its machine was host host-0")
 }
 
 func TestHookDoesNotConcernSeveralConnectedHostsWithItsMachineID(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 0)
-	c.startWave(newHookPolicy(1), "host-0")
-	c.waitForPhase(hostSafe)
-	require.Equal(t, []string{"host-0"}, c.claimHosts(0))
-	c.hosts[0].PowerOff()
-	c.sleep(time.Second)
+	c := coretest.NewSharedCluster(t, 1, 4, 0)
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	require.Equal(t, []string{"host-0"}, c.ClaimHosts(0))
+	c.Hosts[0].PowerOff()
+	c.Sleep(time.Second)
 	for _, name := range []string{"host-4", "host-5"} {
-		added := c.world.AddHost(name, 32*vmMemoryBytes, 8)
-		added.Origin, c.hosts = c.hosts[0].Origin, append(c.hosts, added)
+		added := c.World.AddHost(name, 32*coretest.VMMemoryBytes, 8)
+		added.Origin, c.Hosts = c.Hosts[0].Origin, append(c.Hosts, added)
 	}
-	c.sleep(time.Second)
-	c.uncordonHosts("host-4", "host-5")
+	c.Sleep(time.Second)
+	c.UncordonHosts("host-4", "host-5")
 }
 
 func TestDrainOfAMachineWithMostOfAQuorumNeedsAnOperator(t *testing.T) {
 	t.Run("stores", func(t *testing.T) {
-		c := newSharedCluster(t, 1, 2, 3)
-		c.stores[2].Origin = c.hosts[0].Origin
-		c.disconnectStore(c.stores[2])
-		c.sleep(time.Second)
-		c.createDisks(1)
-		drain := c.getDrain(c.drainHosts(1, "host-0"))
+		c := coretest.NewSharedCluster(t, 1, 2, 3)
+		c.Stores[2].Origin = c.Hosts[0].Origin
+		c.DisconnectStore(c.Stores[2])
+		c.Sleep(time.Second)
+		c.CreateDisks(1)
+		drain := c.GetDrain(c.DrainHosts(1, "host-0"))
 		require.True(t, drain.NeedsOperator)
 		require.Contains(t, drain.Blockers[0].Reason, "has no quorum without them")
 	})
 	t.Run("controllers", func(t *testing.T) {
-		c := newSharedCluster(t, 1, 2, 0)
-		c.config.EtcdMembers = []string{"a", "b", "c"}
-		c.restartController(0)
-		c.sleep(time.Second)
-		for index, name := range c.config.EtcdMembers {
-			c.term.core.RegisterController(name, name+":1", c.hosts[index/2].Origin)
-			c.term.core.SetControllerHealth(name, true)
+		c := coretest.NewSharedCluster(t, 1, 2, 0)
+		c.Config.EtcdMembers = []string{"a", "b", "c"}
+		c.RestartController(0)
+		c.Sleep(time.Second)
+		for index, name := range c.Config.EtcdMembers {
+			c.Term.Core.RegisterController(name, name+":1", c.Hosts[index/2].Origin)
+			c.Term.Core.SetControllerHealth(name, true)
 		}
-		drain := c.getDrain(c.drainHosts(1, "host-0"))
+		drain := c.GetDrain(c.DrainHosts(1, "host-0"))
 		require.True(t, drain.NeedsOperator)
 		require.Contains(t, drain.Blockers[0].Reason, "controllers a, b, and the cluster needs 2 of its 3")
 	})
 }
 
 func TestDestinationIsSafeOnceItsSourceHasReturnedAtAnotherAddress(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	c.createVM("vm", "host-0")
-	source := c.hosts[0]
-	c.injectAt(source, handoff.Kind_KIND_COMMIT, func() { source.IsIsolated = true })
-	c.migrateVM("vm", "host-1")
-	c.cordonHosts("host-0")
-	drainID := c.drainHosts(1, "host-1")
+	c := coretest.NewCluster(t, 1, 3, 3)
+	c.CreateVM("vm", "host-0")
+	source := c.Hosts[0]
+	c.InjectAt(source, handoff.Kind_KIND_COMMIT, func() { source.IsIsolated = true })
+	c.MigrateVM("vm", "host-1")
+	c.CordonHosts("host-0")
+	drainID := c.DrainHosts(1, "host-1")
 	source.HandoffPort++
 	source.Reboot(time.Minute)
-	c.sleep(50 * time.Second)
-	require.Contains(t, c.getHost("host-1").UnsafeReason, "host-0 has not acknowledged")
-	require.EqualValues(t, 1, c.waitForDrain(drainID).EmptiedHostCount)
+	c.Sleep(50 * time.Second)
+	require.Contains(t, c.GetHost("host-1").UnsafeReason, "host-0 has not acknowledged")
+	require.EqualValues(t, 1, c.WaitForDrain(drainID).EmptiedHostCount)
 }
 
 func TestFlappingStoreIsNoQuorumMemberAfterAFailover(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	c.createDisks(1)
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
 	for range 4 {
-		c.disconnectStore(c.stores[1])
-		c.sleep(time.Second)
+		c.DisconnectStore(c.Stores[1])
+		c.Sleep(time.Second)
 	}
 	for range 2 {
-		requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-0"), codes.FailedPrecondition, "disconnects repeatedly")
-		c.restartController(0)
-		c.sleep(3 * time.Second)
+		coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-0"), codes.FailedPrecondition, "disconnects repeatedly")
+		c.RestartController(0)
+		c.Sleep(3 * time.Second)
 	}
-	c.sleep(20 * time.Second)
-	mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-0"))
+	c.Sleep(20 * time.Second)
+	coretest.MustCall(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-0"))
 }
 
 func TestDrainOfAHostThatAnEarlierLeaderConfirmedNeedsAnOperator(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.hosts[0].PowerOff()
-	c.waitUntil("the host is disconnected", func() bool { return !c.getHost("host-0").IsConnected })
-	c.confirmDown(c.hosts[0])
-	c.restartController(0)
-	c.sleep(10 * time.Second)
-	drain := c.getDrain(c.drainHosts(1, "host-0"))
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.Hosts[0].PowerOff()
+	c.WaitUntil("the host is disconnected", func() bool { return !c.GetHost("host-0").IsConnected })
+	c.ConfirmDown(c.Hosts[0])
+	c.RestartController(0)
+	c.Sleep(10 * time.Second)
+	drain := c.GetDrain(c.DrainHosts(1, "host-0"))
 	require.True(t, drain.NeedsOperator)
 	require.Contains(t, drain.Blockers[0].Reason, "host confirm-down")
 }
 
 func TestRecoveredSegmentHasAtMostOneReplicaThatMayStop(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	c.createDisks(1)
-	c.waitForRedundancy()
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	c.WaitForRedundancy()
 	for _, name := range []string{"spare-0", "spare-1"} {
-		c.stores = append(c.stores, c.world.AddStore(name, ""))
-		c.sleep(time.Second)
-		mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest(name))
+		c.Stores = append(c.Stores, c.World.AddStore(name, ""))
+		c.Sleep(time.Second)
+		coretest.MustCall(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest(name))
 	}
-	c.stores[0].Kill()
-	c.stores[1].Kill()
-	c.sleep(3 * storeDeadAfter)
-	requireRefusal(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"}, codes.FailedPrecondition, "may stop at any time")
-	mustCall(c, (*core.Core).SetStoreMaintenance, &apiv1.SetStoreMaintenanceRequest{Name: "spare-0"})
-	require.Len(t, mustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"}).Segments, 1)
+	c.Stores[0].Kill()
+	c.Stores[1].Kill()
+	c.Sleep(3 * coretest.StoreDeadAfter)
+	coretest.RequireRefusal(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"}, codes.FailedPrecondition, "may stop at any time")
+	coretest.MustCall(c, (*core.Core).SetStoreMaintenance, &apiv1.SetStoreMaintenanceRequest{Name: "spare-0"})
+	require.Len(t, coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"}).Segments, 1)
 }
 
 func TestWaveWithoutARebootKeepsTheReleaseOfADrain(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.waitForDrain(c.drainHosts(1, "host-0"))
-	c.startWave(newQuickPolicy(1), "host-0")
-	c.waitForWave(waveFinished)
-	c.drainHosts(1, "host-1")
-	c.sleep(time.Second)
-	require.Equal(t, []string{"host-0"}, c.listSafeHosts())
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	c.WaitForDrain(c.DrainHosts(1, "host-0"))
+	c.StartWave(coretest.NewQuickPolicy(1), "host-0")
+	c.WaitForWave(coretest.WaveFinished)
+	c.DrainHosts(1, "host-1")
+	c.Sleep(time.Second)
+	require.Equal(t, []string{"host-0"}, c.ListSafeHosts())
 }
 
 func TestReleaseOfADrainedMachineEndsNeitherWithTimeNorByARemoval(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.waitForDrain(c.drainHosts(1, "host-0"))
-	c.sleep(61 * time.Minute)
-	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-	c.hosts[0].Kill()
-	c.sleep(time.Second)
-	c.confirmDown(c.hosts[0])
-	requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`host uncordon host-0`")
-	c.uncordonHosts("host-0")
-	c.removeHost("host-0")
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	c.WaitForDrain(c.DrainHosts(1, "host-0"))
+	c.Sleep(61 * time.Minute)
+	coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	c.Hosts[0].Kill()
+	c.Sleep(time.Second)
+	c.ConfirmDown(c.Hosts[0])
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`host uncordon host-0`")
+	c.UncordonHosts("host-0")
+	c.RemoveHost("host-0")
 }
 
 func TestRemovalEndsNoReleaseWhileTheStoreNodeReconnects(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.waitForDrain(c.drainHosts(1, "host-0"))
-	c.hosts[0].Kill()
-	c.sleep(time.Minute)
-	c.confirmDown(c.hosts[0])
-	c.unreachable["store-0"] = true
-	c.disconnectStore(c.stores[0])
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	c.WaitForDrain(c.DrainHosts(1, "host-0"))
+	c.Hosts[0].Kill()
+	c.Sleep(time.Minute)
+	c.ConfirmDown(c.Hosts[0])
+	c.Unreachable["store-0"] = true
+	c.DisconnectStore(c.Stores[0])
 	for range 2 {
-		requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`host uncordon host-0`")
-		c.restartController(0)
+		coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`host uncordon host-0`")
+		c.RestartController(0)
 	}
-	c.sleep(2 * storeDeadAfter)
-	c.removeHost("host-0")
+	c.Sleep(2 * coretest.StoreDeadAfter)
+	c.RemoveHost("host-0")
 }
 
 func TestDrainedMachineIsRemovedAtOnceAfterItsPowerOff(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.waitForDrain(c.drainHosts(1, "host-0"))
-	c.hosts[0].PowerOff()
-	c.stores[0].Kill()
-	c.sleep(time.Second)
-	c.confirmDown(c.hosts[0])
-	c.removeHost("host-0")
-}
-
-func TestControllersOfTheFirstReleaseMayRunOnAnyMachine(t *testing.T) {
-	c := newSharedCluster(t, 1, 3, 0)
-	clear(c.etcd)
-	oldRecord := record.Encode(&record.Controller{Name: "b"})
-	c.etcd[oldRecord.Key] = oldRecord.Value
-	c.config.EtcdMembers, c.term = []string{"a", "b", "c"}, nil
-	c.startController()
-	c.term.apply(func(leader *core.Core) {
-		for _, name := range c.config.EtcdMembers {
-			leader.RegisterController(name, name+":1", nil)
-			leader.ConnectController(name, nil)
-			leader.SetControllerHealth(name, true)
-		}
-		leader.RegisterController("a", "a:1", c.hosts[0].Origin)
-	})
-	c.sleep(5 * time.Second)
-	c.drainHosts(1, "host-1", "host-2")
-	c.sleep(time.Second)
-	require.Equal(t, []string{"host-1"}, c.listSafeHosts())
-	c.term.apply(func(leader *core.Core) { leader.SetControllerHealth("a", false) })
-	require.Empty(t, c.listSafeHosts())
-	c.term.apply(func(leader *core.Core) { leader.SetControllerHealth("a", true) })
-	c.uncordonHosts("host-1")
-	c.waitUntil("host-2 is safe", func() bool { return c.getHost("host-2").IsSafeToReboot })
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	c.WaitForDrain(c.DrainHosts(1, "host-0"))
+	c.Hosts[0].PowerOff()
+	c.Stores[0].Kill()
+	c.Sleep(time.Second)
+	c.ConfirmDown(c.Hosts[0])
+	c.RemoveHost("host-0")
 }

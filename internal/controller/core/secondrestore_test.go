@@ -5,32 +5,34 @@ import (
 	"testing"
 	"time"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/testing/knownissue"
 )
 
 func TestStopWithoutAQuorumEndsNoLaterBootAfterASecondRestore(t *testing.T) {
-	runWithBothRestores(t, 2, 3, func(t *testing.T, c *cluster, takeBackup func() map[string][]byte) {
-		c.createVM("vm", "host-0")
-		c.stopAndWait("vm")
+	coretest.RunWithBothRestores(t, 2, 3, func(t *testing.T, c *coretest.Cluster, takeBackup func() map[string][]byte) {
+		c.CreateVM("vm", "host-0")
+		c.StopAndWait("vm")
 		earlierBackup := takeBackup()
-		c.switchStores(c.stores, nil)
-		c.hosts[0].FailsLaunches = true
-		mustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Host: "host-0"})
-		c.sleep(2 * time.Second)
-		c.stopAndWait("vm")
+		c.SwitchStores(c.Stores, nil)
+		c.Hosts[0].FailsLaunches = true
+		coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Host: "host-0"})
+		c.Sleep(2 * time.Second)
+		c.StopAndWait("vm")
 		laterBackup := takeBackup()
 
-		c.restoreEtcd(earlierBackup)
-		c.switchStores(nil, c.stores)
-		c.sleep(2 * time.Second)
-		c.startVM("vm", "host-1")
-		c.restoreEtcd(laterBackup)
-		c.sleep(20 * time.Second)
+		c.RestoreEtcd(earlierBackup)
+		c.SwitchStores(nil, c.Stores)
+		c.Sleep(2 * time.Second)
+		c.StartVM("vm", "host-1")
+		c.RestoreEtcd(laterBackup)
+		c.Sleep(20 * time.Second)
 		var violation error
-		if state := c.getVM("vm").State; state != stateRunning {
-			violation = fmt.Errorf("the VM is in state %s after the second restore, expected %s", state, stateRunning)
+		if state := c.GetVM("vm").State; state != coretest.StateRunning {
+			violation = fmt.Errorf("the VM is in state %s after the second restore, expected %s", state, coretest.StateRunning)
 		}
 		knownissue.ExpectFailure(t, "second-restore-applies-old-stop", violation)
 	})

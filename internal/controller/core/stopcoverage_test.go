@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/vdisk"
@@ -18,125 +20,125 @@ func TestUnfencedGrantFromBeforeABootDoesNotEndIt(t *testing.T) {
 		"stop mark": vdisk.NewStopMark(0, 4),
 		"export":    {Number: 4, Host: vdisk.GetOperatorHolder("operator")},
 	} {
-		setUpCluster := func(t *testing.T) (*cluster, *apiv1.Vm) {
-			c := newCluster(t, 1, 2, 3)
-			created := c.createRestartingVM("vm", "host-0")
-			grant.Disk = vdisk.ID(c.getFirstDisk().Id)
-			c.world.RegisterGrant(grant)
-			c.restartController(0)
-			c.sleep(time.Minute)
+		setUpCluster := func(t *testing.T) (*coretest.Cluster, *apiv1.Vm) {
+			c := coretest.NewCluster(t, 1, 2, 3)
+			created := c.CreateRestartingVM("vm", "host-0")
+			grant.Disk = vdisk.ID(c.GetFirstDisk().Id)
+			c.World.RegisterGrant(grant)
+			c.RestartController(0)
+			c.Sleep(time.Minute)
 			return c, created
 		}
 		t.Run(name+"/migration", func(t *testing.T) {
 			c, created := setUpCluster(t)
-			require.Greater(t, c.migrateVM("vm", "host-1").Vm.GrantNumber, grant.Number)
-			c.requireRunningHosts(created, "host-1")
+			require.Greater(t, c.MigrateVM("vm", "host-1").Vm.GrantNumber, grant.Number)
+			c.RequireRunningHosts(created, "host-1")
 		})
 		t.Run(name+"/automatic restart", func(t *testing.T) {
 			c, created := setUpCluster(t)
-			c.hosts[0].Reboot(0)
-			c.sleep(time.Minute)
-			require.Len(t, c.world.ListRunningHosts(created.Spec.Id), 1)
+			c.Hosts[0].Reboot(0)
+			c.Sleep(time.Minute)
+			require.Len(t, c.World.ListRunningHosts(created.Spec.Id), 1)
 		})
 	}
 }
 
 // restoreWithUnrecordedCopy leaves the VM on a disconnected host-1, under a grant that the records lack.
-func (c *cluster) restoreWithUnrecordedCopy(recordedHost string, takeBackup func() map[string][]byte) *apiv1.Vm {
-	created := c.createVM("vm", recordedHost)
+func restoreWithUnrecordedCopy(c *coretest.Cluster, recordedHost string, takeBackup func() map[string][]byte) *apiv1.Vm {
+	created := c.CreateVM("vm", recordedHost)
 	backup := takeBackup()
-	c.migrateVM("vm", "host-2")
-	c.migrateVM("vm", "host-1")
-	c.setReachable(c.hosts[1], false)
-	c.restoreEtcd(backup)
-	c.sleep(time.Second)
+	c.MigrateVM("vm", "host-2")
+	c.MigrateVM("vm", "host-1")
+	c.SetReachable(c.Hosts[1], false)
+	c.RestoreEtcd(backup)
+	c.Sleep(time.Second)
 	return created
 }
 
 func TestStopAfterARestoreSurvivesAChangeOfLeader(t *testing.T) {
 	for _, recordedHost := range []string{"host-0", "host-1"} {
 		t.Run(recordedHost, func(t *testing.T) {
-			runWithBothRestores(t, 3, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
-				created := c.restoreWithUnrecordedCopy(recordedHost, takeBackup)
-				mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true})
-				c.sleep(time.Second)
-				c.restartController(0)
-				c.reconnectHost(c.hosts[1])
-				c.sleep(time.Minute)
-				c.requireRunningHosts(created)
+			coretest.RunWithBothRestores(t, 3, 3, func(_ *testing.T, c *coretest.Cluster, takeBackup func() map[string][]byte) {
+				created := restoreWithUnrecordedCopy(c, recordedHost, takeBackup)
+				coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true})
+				c.Sleep(time.Second)
+				c.RestartController(0)
+				c.ReconnectHost(c.Hosts[1])
+				c.Sleep(time.Minute)
+				c.RequireRunningHosts(created)
 			})
 		})
 	}
 }
 
 func TestStopOnStaleRecordsWithoutStoreNodesSurvivesAChangeOfLeader(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	created := c.restoreWithUnrecordedCopy("host-1", c.takeMarkedBackup)
-	for _, s := range c.stores {
+	c := coretest.NewCluster(t, 1, 3, 3)
+	created := restoreWithUnrecordedCopy(c, "host-1", c.TakeMarkedBackup)
+	for _, s := range c.Stores {
 		s.Kill()
 	}
-	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true})
-	c.restartController(0)
-	c.reconnectHost(c.hosts[1])
-	c.sleep(time.Minute)
-	c.requireRunningHosts(created)
+	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true})
+	c.RestartController(0)
+	c.ReconnectHost(c.Hosts[1])
+	c.Sleep(time.Minute)
+	c.RequireRunningHosts(created)
 }
 
 func TestStopBetweenTwoRestoresSparesALaterBoot(t *testing.T) {
-	runWithBothRestores(t, 3, 3, func(_ *testing.T, c *cluster, takeBackup func() map[string][]byte) {
-		created := c.restoreWithUnrecordedCopy("host-1", c.takeMarkedBackup)
-		mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true})
-		c.sleep(time.Second)
+	coretest.RunWithBothRestores(t, 3, 3, func(_ *testing.T, c *coretest.Cluster, takeBackup func() map[string][]byte) {
+		created := restoreWithUnrecordedCopy(c, "host-1", c.TakeMarkedBackup)
+		coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true})
+		c.Sleep(time.Second)
 		backup := takeBackup()
-		c.reconnectHost(c.hosts[1])
-		c.waitForVMState("vm", stateStopped)
-		c.startVM("vm", "host-2")
-		c.restoreEtcd(backup)
-		c.sleep(time.Minute)
-		c.requireRunningHosts(created, "host-2")
+		c.ReconnectHost(c.Hosts[1])
+		c.WaitForVMState("vm", coretest.StateStopped)
+		c.StartVM("vm", "host-2")
+		c.RestoreEtcd(backup)
+		c.Sleep(time.Minute)
+		c.RequireRunningHosts(created, "host-2")
 	})
 }
 
 func TestRebootFailsIfItsStopIsDropped(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	created := c.restoreWithUnrecordedCopy("host-1", c.takeSnapshot)
-	for _, s := range c.stores {
+	c := coretest.NewCluster(t, 1, 3, 3)
+	created := restoreWithUnrecordedCopy(c, "host-1", c.TakeSnapshot)
+	for _, s := range c.Stores {
 		s.Kill()
 	}
 	request := &apiv1.StopVmRequest{Name: "vm", Force: true, Restart: true}
-	mustCall(c, (*core.Core).StopVM, request)
-	c.restartController(0)
-	c.reconnectHost(c.hosts[1])
+	coretest.MustCall(c, (*core.Core).StopVM, request)
+	c.RestartController(0)
+	c.ReconnectHost(c.Hosts[1])
 	request.Wait = true // The request id stays, as when a client repeats its call.
-	requireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "a stop was dropped")
-	c.requireRunningHosts(created, "host-1")
+	coretest.RequireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "a stop was dropped")
+	c.RequireRunningHosts(created, "host-1")
 }
 
 func TestFirstStopAfterARestoreStaysRequestedPastItsTimeout(t *testing.T) {
 	const timeout = 2 * time.Second
-	for name, test := range map[string]struct{ beforeBackup, afterBackup func(*cluster) }{
-		"migrated":              {func(*cluster) {}, func(c *cluster) { c.migrateVM("vm", "host-1") }},
-		"migrated and rebooted": {func(*cluster) {}, func(c *cluster) { c.waitForDrain(c.drainHosts(1, "host-0")); c.hosts[0].Reboot(0) }},
-		"started":               {func(c *cluster) { c.stopAndWait("vm") }, func(c *cluster) { c.startVM("vm", "host-1") }},
+	for name, test := range map[string]struct{ beforeBackup, afterBackup func(*coretest.Cluster) }{
+		"migrated":              {func(*coretest.Cluster) {}, func(c *coretest.Cluster) { c.MigrateVM("vm", "host-1") }},
+		"migrated and rebooted": {func(*coretest.Cluster) {}, func(c *coretest.Cluster) { c.WaitForDrain(c.DrainHosts(1, "host-0")); c.Hosts[0].Reboot(0) }},
+		"started":               {func(c *coretest.Cluster) { c.StopAndWait("vm") }, func(c *coretest.Cluster) { c.StartVM("vm", "host-1") }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 2, 3)
-			created := c.createVM("vm", "host-0")
+			c := coretest.NewCluster(t, 1, 2, 3)
+			created := c.CreateVM("vm", "host-0")
 			test.beforeBackup(c)
-			backup := c.takeMarkedBackup()
+			backup := c.TakeMarkedBackup()
 			test.afterBackup(c)
-			c.hosts[1].Kill()
-			c.restoreEtcd(backup)
+			c.Hosts[1].Kill()
+			c.RestoreEtcd(backup)
 
 			const reason = "host-1 has not reported since and might run the VM"
-			requireRefusal(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm"}, codes.FailedPrecondition, reason)
-			startTime := c.world.Now()
-			requireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true, TimeoutNs: int64(timeout)}, codes.Aborted, "the stop stays requested")
-			require.WithinRange(t, c.world.Now(), startTime.Add(timeout), startTime.Add(timeout+time.Second))
-			require.Contains(t, c.waitForVMState("vm", apiv1.VmState_VM_STATE_STOPPING).Reason, reason)
-			c.hosts[1].Start()
-			c.waitForVMState("vm", stateStopped)
-			c.requireRunningHosts(created)
+			coretest.RequireRefusal(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm"}, codes.FailedPrecondition, reason)
+			startTime := c.World.Now()
+			coretest.RequireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Wait: true, TimeoutNs: int64(timeout)}, codes.Aborted, "the stop stays requested")
+			require.WithinRange(t, c.World.Now(), startTime.Add(timeout), startTime.Add(timeout+time.Second))
+			require.Contains(t, c.WaitForVMState("vm", apiv1.VmState_VM_STATE_STOPPING).Reason, reason)
+			c.Hosts[1].Start()
+			c.WaitForVMState("vm", coretest.StateStopped)
+			c.RequireRunningHosts(created)
 		})
 	}
 }

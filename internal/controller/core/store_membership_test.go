@@ -7,139 +7,130 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 )
 
-// startMove returns once store-3 is the learner that replaces store-0 in disk-0.
-func (c *cluster) startMove() {
-	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
-	c.waitUntil("the learner has the configuration", func() bool { return c.stores[3].GetReplicaCount() == 1 })
-}
-
-func (c *cluster) waitForRemoval(name string) {
-	c.t.Helper()
-	c.waitUntil(name+" is removed", func() bool { return c.getStore(name).State == apiv1.StoreState_STORE_STATE_REMOVED })
-}
-
 func TestSegmentKeepsItsQuorumWhenAPeerIsLostDuringAMove(t *testing.T) {
-	c := newCluster(t, 1, 1, 4)
-	c.createDisks(1)
-	c.startMove()
-	require.Equal(t, "store-0", c.getSegment("disk-0").Members[0].Store)
-	c.stores[1].Wipe()
-	c.stores[1].Start()
-	c.waitUntil("the node is empty", func() bool {
-		require.Zero(t, c.getDisk("disk-0").WaitingSegmentCount)
-		return c.stores[0].GetReplicaCount() == 0
+	c := coretest.NewCluster(t, 1, 1, 4)
+	c.CreateDisks(1)
+	c.StartMove()
+	require.Equal(t, "store-0", c.GetSegment("disk-0").Members[0].Store)
+	c.Stores[1].Wipe()
+	c.Stores[1].Start()
+	c.WaitUntil("the node is empty", func() bool {
+		require.Zero(t, c.GetDisk("disk-0").WaitingSegmentCount)
+		return c.Stores[0].GetReplicaCount() == 0
 	})
-	require.Zero(t, c.getDisk("disk-0").DegradedSegmentCount)
+	require.Zero(t, c.GetDisk("disk-0").DegradedSegmentCount)
 }
 
 func TestMoveIsAbandonedAtOnceWhenRequestsWaitForItsLearner(t *testing.T) {
-	c := newCluster(t, 1, 1, 5)
-	c.createDisks(1)
-	c.startMove()
-	c.stores[3].Kill()
-	c.sleep(3 * time.Second)
-	require.NotNil(t, c.getSegment("disk-0").Learner)
-	c.stores[1].Kill()
-	c.sleep(1200 * time.Millisecond)
-	require.Nil(t, c.getSegment("disk-0").Learner)
-	require.Zero(t, c.getDisk("disk-0").WaitingSegmentCount)
-	c.stores[1].Start()
-	c.waitForRemoval("store-0")
-	require.Equal(t, []string{"store-1", "store-2", "store-4"}, c.getDisk("disk-0").Stores)
+	c := coretest.NewCluster(t, 1, 1, 5)
+	c.CreateDisks(1)
+	c.StartMove()
+	c.Stores[3].Kill()
+	c.Sleep(3 * time.Second)
+	require.NotNil(t, c.GetSegment("disk-0").Learner)
+	c.Stores[1].Kill()
+	c.Sleep(1200 * time.Millisecond)
+	require.Nil(t, c.GetSegment("disk-0").Learner)
+	require.Zero(t, c.GetDisk("disk-0").WaitingSegmentCount)
+	c.Stores[1].Start()
+	c.WaitForRemoval("store-0")
+	require.Equal(t, []string{"store-1", "store-2", "store-4"}, c.GetDisk("disk-0").Stores)
 }
 
 func TestRemovedLearnerIsReplaced(t *testing.T) {
-	c := newCluster(t, 1, 1, 5)
-	c.createDisks(1)
-	c.startMove()
-	mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-3"})
-	c.waitUntil("both nodes are empty", func() bool { return c.stores[0].GetReplicaCount()+c.stores[3].GetReplicaCount() == 0 })
-	require.Equal(t, []string{"store-1", "store-2", "store-4"}, c.getDisk("disk-0").Stores)
+	c := coretest.NewCluster(t, 1, 1, 5)
+	c.CreateDisks(1)
+	c.StartMove()
+	coretest.MustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-3"})
+	c.WaitUntil("both nodes are empty", func() bool { return c.Stores[0].GetReplicaCount()+c.Stores[3].GetReplicaCount() == 0 })
+	require.Equal(t, []string{"store-1", "store-2", "store-4"}, c.GetDisk("disk-0").Stores)
 }
 
 func TestRestoredControllerSignsNoSecondSuccessor(t *testing.T) {
 	// The restore interrupts each step of the first election. In one, the version is committed and no store has it.
 	for delay := time.Duration(0); delay < 40*time.Millisecond; delay += time.Millisecond {
-		c := newCluster(t, 1, 1, 5)
-		c.createDisks(1)
-		backup := maps.Clone(c.etcd)
-		mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
-		for range delay / (networkLatency / 2) {
-			if c.sleep(networkLatency / 2); len(c.getDisk("disk-0").Stores) == 4 {
-				clear(c.term.receivers)
+		c := coretest.NewCluster(t, 1, 1, 5)
+		c.CreateDisks(1)
+		backup := maps.Clone(c.Etcd)
+		coretest.MustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
+		for range delay / (coretest.NetworkLatency / 2) {
+			if c.Sleep(coretest.NetworkLatency / 2); len(c.GetDisk("disk-0").Stores) == 4 {
+				clear(c.Term.Receivers)
 			}
 		}
-		signed := c.getSegment("disk-0")
-		c.restoreEtcd(backup)
-		mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-1"})
-		c.waitUntil("the segment has version 2", func() bool { return c.getSegment("disk-0").Version == 2 })
+		signed := c.GetSegment("disk-0")
+		c.RestoreEtcd(backup)
+		coretest.MustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-1"})
+		c.WaitUntil("the segment has version 2", func() bool { return c.GetSegment("disk-0").Version == 2 })
 		if signed.Version == 2 {
-			require.Equal(t, signed.String(), c.getSegment("disk-0").String(), delay)
+			require.Equal(t, signed.String(), c.GetSegment("disk-0").String(), delay)
 		}
-		c.waitForRemoval("store-1")
+		c.WaitForRemoval("store-1")
 	}
 }
 
 func TestRestoredControllerPromotesNoLearnerUnderALostVersion(t *testing.T) {
-	c := newCluster(t, 1, 1, 4)
-	c.createDisks(1)
-	backup := maps.Clone(c.etcd)
-	c.startMove()
-	c.restoreEtcd(backup)
-	c.waitUntil("the segment has version 3", func() bool { return c.getSegment("disk-0").Version == 3 })
-	require.Equal(t, "store-3", c.getSegment("disk-0").GetLearner().GetStore())
-	c.waitUntil("the learner is promoted", func() bool { return c.getSegment("disk-0").Learner == nil })
-	require.Contains(t, c.getDisk("disk-0").Stores, "store-3")
+	c := coretest.NewCluster(t, 1, 1, 4)
+	c.CreateDisks(1)
+	backup := maps.Clone(c.Etcd)
+	c.StartMove()
+	c.RestoreEtcd(backup)
+	c.WaitUntil("the segment has version 3", func() bool { return c.GetSegment("disk-0").Version == 3 })
+	require.Equal(t, "store-3", c.GetSegment("disk-0").GetLearner().GetStore())
+	c.WaitUntil("the learner is promoted", func() bool { return c.GetSegment("disk-0").Learner == nil })
+	require.Contains(t, c.GetDisk("disk-0").Stores, "store-3")
 }
 
 func TestRestoredControllerFindsADiskWhoseMembersWereAllReplaced(t *testing.T) {
-	c := newCluster(t, 1, 1, 6)
-	c.createDisks(1)
-	backup := maps.Clone(c.etcd)
-	for _, s := range c.stores[:3] {
-		mustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: s.Name})
-		c.waitForRemoval(s.Name)
+	c := coretest.NewCluster(t, 1, 1, 6)
+	c.CreateDisks(1)
+	backup := maps.Clone(c.Etcd)
+	for _, s := range c.Stores[:3] {
+		coretest.MustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: s.Name})
+		c.WaitForRemoval(s.Name)
 		s.Wipe()
 	}
-	c.restoreEtcd(backup)
-	c.waitForRedundancy()
-	require.Equal(t, []string{"store-3", "store-4", "store-5"}, c.getDisk("disk-0").Stores)
+	c.RestoreEtcd(backup)
+	c.WaitForRedundancy()
+	require.Equal(t, []string{"store-3", "store-4", "store-5"}, c.GetDisk("disk-0").Stores)
 }
 
 func TestMembershipConvergesAfterRandomFaults(t *testing.T) {
 	for seed := range uint64(40) {
-		c := newCluster(t, seed, 1, 6)
-		c.createDisks(6)
-		random, backup := c.world.Random, maps.Clone(c.etcd)
+		c := coretest.NewCluster(t, seed, 1, 6)
+		c.CreateDisks(6)
+		random, backup := c.World.Random, maps.Clone(c.Etcd)
 		for range 30 {
-			switch s := c.stores[random.IntN(len(c.stores))]; random.IntN(7) {
+			switch s := c.Stores[random.IntN(len(c.Stores))]; random.IntN(7) {
 			case 0:
 				s.Kill()
-				c.world.Schedule(time.Duration(random.Int64N(int64(2*storeDeadAfter))), s.Start)
+				c.World.Schedule(time.Duration(random.Int64N(int64(2*coretest.StoreDeadAfter))), s.Start)
 			case 1, 2:
-				_, _ = call(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: s.Name}) // It is refused if too few nodes remain.
+				_, _ = coretest.Call(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: s.Name}) // It is refused if too few nodes remain.
 			case 3:
-				mustCall(c, (*core.Core).AddStore, &apiv1.AddStoreRequest{Name: s.Name})
+				coretest.MustCall(c, (*core.Core).AddStore, &apiv1.AddStoreRequest{Name: s.Name})
 			case 4:
-				backup = maps.Clone(c.etcd)
+				backup = maps.Clone(c.Etcd)
 			case 5:
-				c.restoreEtcd(backup)
+				c.RestoreEtcd(backup)
 			case 6:
-				c.restartController(reconnectDelay)
+				c.RestartController(coretest.ReconnectDelay)
 			}
-			c.sleep(time.Duration(random.Int64N(int64(time.Second)) >> random.IntN(8)))
+			c.Sleep(time.Duration(random.Int64N(int64(time.Second)) >> random.IntN(8)))
 		}
-		c.sleep(2 * storeDeadAfter)
-		c.waitUntil("every segment has exactly three replicas", func() bool {
+		c.Sleep(2 * coretest.StoreDeadAfter)
+		c.WaitUntil("every segment has exactly three replicas", func() bool {
 			replicaCount := 0
-			for _, s := range c.stores {
+			for _, s := range c.Stores {
 				replicaCount += s.GetReplicaCount()
 			}
-			return replicaCount == 6*3 && c.term.core.GetClusterStatus().DegradedSegmentCount == 0
+			return replicaCount == 6*3 && c.Term.Core.GetClusterStatus().DegradedSegmentCount == 0
 		})
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
@@ -15,245 +17,239 @@ import (
 	"drainless/internal/testing/simhost"
 )
 
-// addHostOnMachine connects a new host, and waits until the leader has acted on its Hello.
-func (c *cluster) addHostOnMachine(added *simhost.Host, machine *nodepb.Origin) {
-	added.Origin, c.hosts = machine, append(c.hosts, added)
-	c.sleep(time.Second)
-}
-
 func TestSuccessorInheritsTheRebootThatAnEndedHookHasOrdered(t *testing.T) {
-	for name, endReboot := range map[string]func(*cluster, *simhost.Host){
-		"reboot": func(_ *cluster, successor *simhost.Host) { successor.Reboot(0) },
-		"force": func(c *cluster, successor *simhost.Host) {
-			mustCall(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{successor.Name}, Force: true})
+	for name, endReboot := range map[string]func(*coretest.Cluster, *simhost.Host){
+		"reboot": func(_ *coretest.Cluster, successor *simhost.Host) { successor.Reboot(0) },
+		"force": func(c *coretest.Cluster, successor *simhost.Host) {
+			coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{successor.Name}, Force: true})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newSharedCluster(t, 1, 4, 3)
-			c.createVM("vm", "host-3")
+			c := coretest.NewSharedCluster(t, 1, 4, 3)
+			c.CreateVM("vm", "host-3")
 			// Its kernel is older than the patch: only the agent's name changes.
-			successor := c.world.AddHost("renamed", 32*vmMemoryBytes, 8)
-			c.sleep(time.Second)
-			c.endHook(c.startHook(), "")
-			c.hosts[0].Kill()
-			c.sleep(time.Second)
-			c.addHostOnMachine(successor, c.hosts[0].Origin)
+			successor := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
+			c.Sleep(time.Second)
+			c.EndHook(c.StartHook(), "")
+			c.Hosts[0].Kill()
+			c.Sleep(time.Second)
+			c.AddHostOnMachine(successor, c.Hosts[0].Origin)
 			for range 2 {
-				require.True(t, c.getHost("renamed").IsCordoned)
-				requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "has not rebooted since")
-				requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-				c.restartController(0)
-				c.sleep(time.Second)
+				require.True(t, c.GetHost("renamed").IsCordoned)
+				coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "has not rebooted since")
+				coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+				c.RestartController(0)
+				c.Sleep(time.Second)
 			}
 			endReboot(c, successor)
-			c.sleep(time.Second)
-			c.uncordonHosts("renamed")
-			c.createVM("other", "renamed")
+			c.Sleep(time.Second)
+			c.UncordonHosts("renamed")
+			c.CreateVM("other", "renamed")
 		})
 	}
 }
 
 func TestSuccessorInheritsTheRebootOfAHookThatEndsLater(t *testing.T) {
-	c := newSharedCluster(t, 1, 2, 0)
-	claimID := c.startHook()
-	c.hosts[0].PowerOff()
-	c.sleep(time.Second)
-	successor := c.world.AddHost("renamed", 32*vmMemoryBytes, 8)
-	c.addHostOnMachine(successor, c.hosts[0].Origin)
-	c.endHook(claimID, "")
-	requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "may be about to reboot")
+	c := coretest.NewSharedCluster(t, 1, 2, 0)
+	claimID := c.StartHook()
+	c.Hosts[0].PowerOff()
+	c.Sleep(time.Second)
+	successor := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
+	c.AddHostOnMachine(successor, c.Hosts[0].Origin)
+	c.EndHook(claimID, "")
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "may be about to reboot")
 	successor.Reboot(time.Second)
-	c.sleep(2 * time.Second)
-	c.uncordonHosts("renamed")
+	c.Sleep(2 * time.Second)
+	c.UncordonHosts("renamed")
 }
 
 func TestSuccessorThatBootsAfterTheHookIsInService(t *testing.T) {
-	c := newSharedCluster(t, 1, 2, 0)
-	c.endHook(c.startHook(), "")
-	c.hosts[0].PowerOff()
-	c.sleep(time.Second)
-	c.addHostOnMachine(c.world.AddHost("renamed", 32*vmMemoryBytes, 8), c.hosts[0].Origin)
-	require.False(t, c.getHost("renamed").IsCordoned)
+	c := coretest.NewSharedCluster(t, 1, 2, 0)
+	c.EndHook(c.StartHook(), "")
+	c.Hosts[0].PowerOff()
+	c.Sleep(time.Second)
+	c.AddHostOnMachine(c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8), c.Hosts[0].Origin)
+	require.False(t, c.GetHost("renamed").IsCordoned)
 }
 
 func TestAgentThatJoinsOnTheMachineOfAPatchedStoreNodeIsCordoned(t *testing.T) {
 	for name, isClaimed := range map[string]bool{"before the hook": false, "during the hook": true} {
 		t.Run(name, func(t *testing.T) {
-			c := newSharedCluster(t, 1, 1, 3)
-			c.stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
-			c.disconnectStore(c.stores[2])
-			c.sleep(time.Second)
-			c.createVM("vm", "host-0")
-			joined := c.world.AddHost("joined", 32*vmMemoryBytes, 8)
-			c.sleep(time.Second)
-			c.startWave(newHookPolicy(1), "store-2")
-			if c.waitForPhase(hostSafe); isClaimed {
-				require.Equal(t, []string{"store-2"}, c.claimHosts(0))
+			c := coretest.NewSharedCluster(t, 1, 1, 3)
+			c.Stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
+			c.DisconnectStore(c.Stores[2])
+			c.Sleep(time.Second)
+			c.CreateVM("vm", "host-0")
+			joined := c.World.AddHost("joined", 32*coretest.VMMemoryBytes, 8)
+			c.Sleep(time.Second)
+			c.StartWave(coretest.NewHookPolicy(1), "store-2")
+			if c.WaitForPhase(coretest.HostSafe); isClaimed {
+				require.Equal(t, []string{"store-2"}, c.ClaimHosts(0))
 			}
-			c.addHostOnMachine(joined, c.stores[2].Origin)
-			require.True(t, c.getHost("joined").IsCordoned)
-			requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"joined"}}, codes.FailedPrecondition, "may be about to reboot")
+			c.AddHostOnMachine(joined, c.Stores[2].Origin)
+			require.True(t, c.GetHost("joined").IsCordoned)
+			coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"joined"}}, codes.FailedPrecondition, "may be about to reboot")
 
-			mustCall(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"joined"}, Force: true})
-			requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-			c.migrateVM("vm", "joined")
-			require.Empty(t, c.listWaveHosts(hostSafe))
-			require.Empty(t, c.claimHosts(0))
+			coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"joined"}, Force: true})
+			coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+			c.MigrateVM("vm", "joined")
+			require.Empty(t, c.ListWaveHosts(coretest.HostSafe))
+			require.Empty(t, c.ClaimHosts(0))
 		})
 	}
 }
 
 func TestHostIsNotRemovedWhileItsStoreNodeHasARebootAhead(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.endHook(c.startHook(), "")
-	c.hosts[0].Kill()
-	c.controlWave(waveAbort)
-	c.sleep(time.Second)
-	c.confirmDown(c.hosts[0])
-	requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`wave acknowledge host-0 --failed")
-	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-	c.reportFailedPatch()
-	requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`host uncordon host-0`")
-	mustCall(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}, Force: true})
-	c.removeHost("host-0")
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	c.EndHook(c.StartHook(), "")
+	c.Hosts[0].Kill()
+	c.ControlWave(coretest.WaveAbort)
+	c.Sleep(time.Second)
+	c.ConfirmDown(c.Hosts[0])
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`wave acknowledge host-0 --failed")
+	coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	c.ReportFailedPatch()
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`host uncordon host-0`")
+	coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}, Force: true})
+	c.RemoveHost("host-0")
 }
 
 func TestRebootEndsTheReleaseOfAStoreNodeAfterItsWave(t *testing.T) {
 	for _, order := range [][]int{{0, 1}, {1, 0}} {
-		c := newSharedCluster(t, 1, 1, 3)
-		c.stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
-		c.disconnectStore(c.stores[2])
-		c.sleep(time.Second)
-		c.createVM("vm", "host-0")
-		c.startWave(newHookPolicy(1), "store-2")
-		c.waitForPhase(hostSafe)
-		c.controlWave(waveAbort)
-		c.sleep(time.Second)
-		steps := []func(){func() { c.acknowledgePatch("store-2") }, func() {
-			c.switchStores(c.stores[2:], c.stores[2:])
-			c.waitForRedundancy()
+		c := coretest.NewSharedCluster(t, 1, 1, 3)
+		c.Stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
+		c.DisconnectStore(c.Stores[2])
+		c.Sleep(time.Second)
+		c.CreateVM("vm", "host-0")
+		c.StartWave(coretest.NewHookPolicy(1), "store-2")
+		c.WaitForPhase(coretest.HostSafe)
+		c.ControlWave(coretest.WaveAbort)
+		c.Sleep(time.Second)
+		steps := []func(){func() { c.AcknowledgePatch("store-2") }, func() {
+			c.SwitchStores(c.Stores[2:], c.Stores[2:])
+			c.WaitForRedundancy()
 		}}
 		for _, index := range order {
-			requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+			coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
 			steps[index]()
 		}
-		mustCall(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"))
+		coretest.MustCall(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"))
 	}
 }
 
 func TestSuccessorInheritsTheWaitForAnAcknowledgement(t *testing.T) {
 	for _, isAborted := range []bool{false, true} {
-		c := newSharedCluster(t, 1, 4, 3)
-		c.createVM("vm", "host-3")
-		c.startWave(newHookPolicy(1), "host-0")
-		if c.waitForPhase(hostSafe); isAborted {
-			c.controlWave(waveAbort)
+		c := coretest.NewSharedCluster(t, 1, 4, 3)
+		c.CreateVM("vm", "host-3")
+		c.StartWave(coretest.NewHookPolicy(1), "host-0")
+		if c.WaitForPhase(coretest.HostSafe); isAborted {
+			c.ControlWave(coretest.WaveAbort)
 		}
-		c.hosts[0].Reboot(0)
-		c.sleep(2 * time.Second)
-		c.hosts[0].PowerOff()
-		c.sleep(time.Second)
-		c.addHostOnMachine(c.world.AddHost("renamed", 32*vmMemoryBytes, 8), c.hosts[0].Origin)
-		require.True(t, c.getHost("renamed").IsCordoned)
-		requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "`wave acknowledge renamed`")
-		requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-		c.acknowledgePatch("renamed")
-		c.uncordonHosts("renamed")
+		c.Hosts[0].Reboot(0)
+		c.Sleep(2 * time.Second)
+		c.Hosts[0].PowerOff()
+		c.Sleep(time.Second)
+		c.AddHostOnMachine(c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8), c.Hosts[0].Origin)
+		require.True(t, c.GetHost("renamed").IsCordoned)
+		coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "`wave acknowledge renamed`")
+		coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+		c.AcknowledgePatch("renamed")
+		c.UncordonHosts("renamed")
 	}
 }
 
 func TestStoreConfirmationAllowsTheRemovalOfItsHostAfterAFailover(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.waitForDrain(c.drainHosts(1, "host-0"))
-	c.hosts[0].PowerOff()
-	c.switchStores(c.stores[:1], nil)
-	c.sleep(time.Second)
-	c.restartController(0)
-	c.confirmDown(c.hosts[0])
-	requireRefusal(c, asQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`store confirm-down`")
-	mustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-0"})
-	c.removeHost("host-0")
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	c.WaitForDrain(c.DrainHosts(1, "host-0"))
+	c.Hosts[0].PowerOff()
+	c.SwitchStores(c.Stores[:1], nil)
+	c.Sleep(time.Second)
+	c.RestartController(0)
+	c.ConfirmDown(c.Hosts[0])
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`store confirm-down`")
+	coretest.MustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-0"})
+	c.RemoveHost("host-0")
 }
 
 // crashDuringPatch reboots host-0 before the acknowledgement of its patch, and then powers it off.
-func (c *cluster) crashDuringPatch() {
-	c.startWave(newHookPolicy(1), "host-0")
-	c.waitForPhase(hostSafe)
-	c.hosts[0].Reboot(0)
-	c.sleep(2 * time.Second)
-	c.hosts[0].PowerOff()
-	c.sleep(time.Second)
+func crashDuringPatch(c *coretest.Cluster) {
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	c.Hosts[0].Reboot(0)
+	c.Sleep(2 * time.Second)
+	c.Hosts[0].PowerOff()
+	c.Sleep(time.Second)
 }
 
 // requireInheritedWait expects the host name to guard the machine of store-0 until its own acknowledgement.
-func (c *cluster) requireInheritedWait(name string) {
-	require.True(c.t, c.getHost(name).IsCordoned)
-	requireRefusal(c, asQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{name}}, codes.FailedPrecondition, "`wave acknowledge "+name+"`")
-	requireRefusal(c, (*core.Core).SetStoreMaintenance, newMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-	c.acknowledgePatch(name)
-	c.uncordonHosts(name)
+func requireInheritedWait(c *coretest.Cluster, name string) {
+	require.True(c.T, c.GetHost(name).IsCordoned)
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{name}}, codes.FailedPrecondition, "`wave acknowledge "+name+"`")
+	coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
+	c.AcknowledgePatch(name)
+	c.UncordonHosts(name)
 }
 
 func TestAcknowledgementOfTheFormerNameEndsTheSuccessorsWait(t *testing.T) {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.crashDuringPatch()
-	c.addHostOnMachine(c.world.AddHost("renamed", 32*vmMemoryBytes, 8), c.hosts[0].Origin)
-	c.acknowledgePatch("host-0")
-	c.restartController(0)
-	c.uncordonHosts("renamed")
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	crashDuringPatch(c)
+	c.AddHostOnMachine(c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8), c.Hosts[0].Origin)
+	c.AcknowledgePatch("host-0")
+	c.RestartController(0)
+	c.UncordonHosts("renamed")
 }
 
 func TestReusedNameInheritsTheWaitForAnAcknowledgement(t *testing.T) {
 	for _, isRemoved := range []bool{false, true} {
-		c := newSharedCluster(t, 1, 5, 3)
-		c.createVM("vm", "host-3")
-		reused := c.hosts[4]
+		c := coretest.NewSharedCluster(t, 1, 5, 3)
+		c.CreateVM("vm", "host-3")
+		reused := c.Hosts[4]
 		reused.PowerOff()
-		c.sleep(time.Second)
-		if c.confirmDown(reused); isRemoved {
-			c.removeHost(reused.Name)
+		c.Sleep(time.Second)
+		if c.ConfirmDown(reused); isRemoved {
+			c.RemoveHost(reused.Name)
 		}
-		c.crashDuringPatch()
-		reused.Origin = c.hosts[0].Origin
+		crashDuringPatch(c)
+		reused.Origin = c.Hosts[0].Origin
 		reused.Start()
-		c.sleep(2 * time.Second)
-		c.requireInheritedWait(reused.Name)
+		c.Sleep(2 * time.Second)
+		requireInheritedWait(c, reused.Name)
 
 		// The record of host-0 still has the wait, which a return on the same machine must not inherit again.
 		reused.PowerOff()
-		c.sleep(time.Second)
-		c.confirmDown(reused)
+		c.Sleep(time.Second)
+		c.ConfirmDown(reused)
 		reused.Start()
-		c.sleep(2 * time.Second)
-		require.False(t, c.getHost(reused.Name).IsCordoned)
+		c.Sleep(2 * time.Second)
+		require.False(t, c.GetHost(reused.Name).IsCordoned)
 	}
 }
 
 // removeHostDuringPatch returns a cluster in which store-0 has returned after the removal of host-0, whose patch is not acknowledged.
-func removeHostDuringPatch(t *testing.T) *cluster {
-	c := newSharedCluster(t, 1, 4, 3)
-	c.createVM("vm", "host-3")
-	c.crashDuringPatch()
-	c.switchStores(c.stores[:1], nil)
-	c.controlWave(waveAbort)
-	c.sleep(time.Second)
-	c.confirmDown(c.hosts[0])
-	c.removeHost("host-0")
-	c.restartController(0)
-	c.switchStores(nil, c.stores[:1])
-	c.waitForRedundancy()
+func removeHostDuringPatch(t *testing.T) *coretest.Cluster {
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	crashDuringPatch(c)
+	c.SwitchStores(c.Stores[:1], nil)
+	c.ControlWave(coretest.WaveAbort)
+	c.Sleep(time.Second)
+	c.ConfirmDown(c.Hosts[0])
+	c.RemoveHost("host-0")
+	c.RestartController(0)
+	c.SwitchStores(nil, c.Stores[:1])
+	c.WaitForRedundancy()
 	return c
 }
 
 func TestMachineOfARemovedHostStaysReleasedWithoutAnAgent(t *testing.T) {
 	c := removeHostDuringPatch(t)
-	c.drainHosts(1, "host-1")
-	c.sleep(time.Minute)
+	c.DrainHosts(1, "host-1")
+	c.Sleep(time.Minute)
 	var violation error
-	if c.getHost("host-1").IsSafeToReboot {
+	if c.GetHost("host-1").IsSafeToReboot {
 		violation = errors.New("the machine of store-1 was safe to reboot while the patch of the machine of store-0 was not acknowledged")
 	}
 	knownissue.ExpectFailure(t, "removed-name-ends-patch-guard", violation)
@@ -261,12 +257,12 @@ func TestMachineOfARemovedHostStaysReleasedWithoutAnAgent(t *testing.T) {
 
 func TestRemovedHostPassesItsWaitForAnAcknowledgementOnce(t *testing.T) {
 	c := removeHostDuringPatch(t)
-	renamed := c.world.AddHost("renamed", 32*vmMemoryBytes, 8)
-	c.addHostOnMachine(renamed, c.hosts[0].Origin)
-	c.requireInheritedWait(renamed.Name)
+	renamed := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
+	c.AddHostOnMachine(renamed, c.Hosts[0].Origin)
+	requireInheritedWait(c, renamed.Name)
 
 	renamed.PowerOff()
-	c.restartController(0)
-	c.addHostOnMachine(c.world.AddHost("third", 32*vmMemoryBytes, 8), c.hosts[0].Origin)
-	require.False(t, c.getHost("third").IsCordoned)
+	c.RestartController(0)
+	c.AddHostOnMachine(c.World.AddHost("third", 32*coretest.VMMemoryBytes, 8), c.Hosts[0].Origin)
+	require.False(t, c.GetHost("third").IsCordoned)
 }

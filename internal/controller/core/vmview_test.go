@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
@@ -17,7 +19,7 @@ import (
 
 func newActiveVMRecord() *record.Vm {
 	return &record.Vm{
-		Spec: &apiv1.VmSpec{Id: staleVMID, Name: "vm"}, LastGrantNumber: 4,
+		Spec: &apiv1.VmSpec{Id: coretest.StaleVMID, Name: "vm"}, LastGrantNumber: 4,
 		IsActive: true, Owner: &record.Holder{Host: "source", BootId: 1, GrantNumber: 4, AttemptId: 40},
 	}
 }
@@ -33,30 +35,30 @@ func TestGuestConditionIsShown(t *testing.T) {
 		{&nodepb.CopyReport{State: running, GuestState: apiv1.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "panic"}, apiv1.VmState_VM_STATE_CRASHED, "panic"},
 		{&nodepb.CopyReport{State: running, DiskStallReason: "no quorum"}, apiv1.VmState_VM_STATE_STALLED, "no quorum"},
 		{&nodepb.CopyReport{HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_POWERED_OFF}, apiv1.VmState_VM_STATE_STOPPED, "powered itself off"},
-		{&nodepb.CopyReport{HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "KVM error"}, stateLost, "KVM error"},
+		{&nodepb.CopyReport{HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "KVM error"}, coretest.StateLost, "KVM error"},
 	} {
-		leader := loadLeader(t, verifyInsecurely, []record.Record{&record.Host{Name: "source", BootId: 1}, newActiveVMRecord()})
-		test.report.VmId, test.report.GrantNumber, test.report.AttemptId = staleVMID, 4, 40
+		leader := coretest.LoadLeader(t, coretest.VerifyInsecurely, []record.Record{&record.Host{Name: "source", BootId: 1}, newActiveVMRecord()})
+		test.report.VmId, test.report.GrantNumber, test.report.AttemptId = coretest.StaleVMID, 4, 40
 		leader.ConnectHost("source", "", 1, &nodepb.HostHello{BootId: 1, Copies: []*nodepb.CopyReport{test.report}})
-		require.Equal(t, test.state, leader.getVM(t).State)
-		require.Contains(t, leader.getVM(t).Reason, test.reason)
+		require.Equal(t, test.state, leader.GetVM(t).State)
+		require.Contains(t, leader.GetVM(t).Reason, test.reason)
 	}
 }
 
 // An earlier release could save an attempt's arrival without the VM's new owner.
 func TestArrivalThatOnlyTheAttemptRecordsMovesTheVM(t *testing.T) {
-	leader := loadLeader(t, verifyInsecurely, []record.Record{
+	leader := coretest.LoadLeader(t, coretest.VerifyInsecurely, []record.Record{
 		&record.Host{Name: "destination", BootId: 1},
 		&record.Host{Name: "source", BootId: 1},
 		newActiveVMRecord(),
 		&record.Attempt{SourceBootId: 1, DestinationBootId: 1, HasArrived: true, Migration: &apiv1.Migration{
-			Id: staleAttemptID, Sequence: 1, VmId: staleVMID, Source: "source", Destination: "destination",
+			Id: coretest.StaleAttemptID, Sequence: 1, VmId: coretest.StaleVMID, Source: "source", Destination: "destination",
 			GrantNumber: 5, State: apiv1.MigrationState_MIGRATION_STATE_FINISHING,
 		}},
 	})
 	leader.ConnectHost("source", "", 1, &nodepb.HostHello{BootId: 1})
-	requireVMState(t, leader, stateRunning, staleAttemptID)
-	require.Equal(t, "destination", leader.getVM(t).Host)
+	coretest.RequireVMState(t, leader, coretest.StateRunning, coretest.StaleAttemptID)
+	require.Equal(t, "destination", leader.GetVM(t).Host)
 }
 
 func TestLeaderAdoptsOnlyATermThatIsAheadOfItsClock(t *testing.T) {
@@ -64,17 +66,17 @@ func TestLeaderAdoptsOnlyATermThatIsAheadOfItsClock(t *testing.T) {
 	for hostTerm, expectedTerm := range map[uint64]uint64{999: 0, 5000: 5000} {
 		vm := newActiveVMRecord()
 		vm.Stop = &record.StopRequest{}
-		leader := loadLeader(t, verifyInsecurely, []record.Record{&record.Host{Name: "source", BootId: 1}, vm})
-		hello := newRunningHello(staleVMID, vdisk.Grant{BootID: 1, Number: 4, Attempt: 40})
+		leader := coretest.LoadLeader(t, coretest.VerifyInsecurely, []record.Record{&record.Host{Name: "source", BootId: 1}, vm})
+		hello := coretest.NewRunningHello(coretest.StaleVMID, vdisk.Grant{BootID: 1, Number: 4, Attempt: 40})
 		hello.HighestTerm = hostTerm
-		leader.connectAndDescribe("source", 1, hello)
-		require.Equal(t, expectedTerm, leader.sink.commands[1][0].Term)
+		leader.ConnectAndDescribe("source", 1, hello)
+		require.Equal(t, expectedTerm, leader.Sink.Commands[1][0].Term)
 	}
 }
 
 func TestHigherTermOfANodeEndsTheTerm(t *testing.T) {
 	for hostTerm, expectsEnd := range map[uint64]bool{0: false, 999: true, 5000: false} {
-		leader := loadLeader(t, verifyInsecurely, nil)
+		leader := coretest.LoadLeader(t, coretest.VerifyInsecurely, nil)
 		leader.ConnectHost("host", "", 1, &nodepb.HostHello{BootId: 1, HighestTerm: hostTerm})
 		leader.SetTime(time.Unix(60, 0))
 		require.Equal(t, expectsEnd, leader.CheckTerm() != nil, "host term %d", hostTerm)
@@ -82,22 +84,22 @@ func TestHigherTermOfANodeEndsTheTerm(t *testing.T) {
 }
 
 func TestMoveWithoutADestinationEndsWithItsCause(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	c.hosts[1].OnPhase = func(handoff.Kind) { c.hosts[1].Kill() }
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.Hosts[1].OnPhase = func(handoff.Kind) { c.Hosts[1].Kill() }
 	request := &apiv1.MigrateVmRequest{Name: "vm", Destination: "host-1", Wait: true}
-	requireRefusal(c, (*core.Core).MigrateVM, request, codes.Aborted, "after 30s without a destination: host host-1 is disconnected")
+	coretest.RequireRefusal(c, (*core.Core).MigrateVM, request, codes.Aborted, "after 30s without a destination: host host-1 is disconnected")
 }
 
 func TestAutomaticRestartsBackOff(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	vmID := mustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: newSpec("vm"), Wait: true, AutoRestart: true}).Spec.Id
+	c := coretest.NewCluster(t, 1, 1, 3)
+	vmID := coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: coretest.NewSpec("vm"), Wait: true, AutoRestart: true}).Spec.Id
 	var delays []time.Duration
 	for range 5 {
-		grantNumber, exitTime := c.getVM("vm").GrantNumber, c.world.Now()
-		c.hosts[0].ExitGuest(vmID)
-		c.waitUntil("the VM has restarted", func() bool { return c.getVM("vm").GrantNumber > grantNumber })
-		delays = append(delays, c.world.Now().Sub(exitTime).Round(time.Second)/time.Second)
+		grantNumber, exitTime := c.GetVM("vm").GrantNumber, c.World.Now()
+		c.Hosts[0].ExitGuest(vmID)
+		c.WaitUntil("the VM has restarted", func() bool { return c.GetVM("vm").GrantNumber > grantNumber })
+		delays = append(delays, c.World.Now().Sub(exitTime).Round(time.Second)/time.Second)
 	}
 	require.Equal(t, []time.Duration{0, 2, 4, 8, 16}, delays)
 }

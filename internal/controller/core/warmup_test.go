@@ -6,35 +6,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
 )
 
 // failOverFromFrozenController starts a term in which the named nodes stay with a frozen controller for 6 s.
-func (c *cluster) failOverFromFrozenController(names ...string) {
-	c.term.apply(func(running *core.Core) { running.RegisterController("frozen", "frozen:1", &nodepb.Origin{}) })
-	c.sleep(tickInterval)
+func failOverFromFrozenController(c *coretest.Cluster, names ...string) {
+	c.Term.Apply(func(running *core.Core) { running.RegisterController("frozen", "frozen:1", &nodepb.Origin{}) })
+	c.Sleep(coretest.TickInterval)
 	for _, name := range names {
-		c.unreachable[name] = true
+		c.Unreachable[name] = true
 	}
-	c.restartController(0)
-	c.world.Schedule(6*time.Second, func() { clear(c.unreachable) })
+	c.RestartController(0)
+	c.World.Schedule(6*time.Second, func() { clear(c.Unreachable) })
 }
 
 func TestNewVMWaitsForTheNodesOfAFrozenController(t *testing.T) {
-	c := newCluster(t, 1, 1, 3)
-	c.failOverFromFrozenController("store-0")
-	require.Equal(t, apiv1.VmState_VM_STATE_RUNNING, c.createVM("vm", "").State)
+	c := coretest.NewCluster(t, 1, 1, 3)
+	failOverFromFrozenController(c, "store-0")
+	require.Equal(t, apiv1.VmState_VM_STATE_RUNNING, c.CreateVM("vm", "").State)
 }
 
 func TestStartWaitsForTheHostsOfAFrozenController(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	c.createVM("vm", "host-0")
-	mustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true})
-	c.failOverFromFrozenController("host-0")
-	c.sleep(tickInterval)
+	c := coretest.NewCluster(t, 1, 3, 3)
+	c.CreateVM("vm", "host-0")
+	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true})
+	failOverFromFrozenController(c, "host-0")
+	c.Sleep(coretest.TickInterval)
 	// An earlier leader has accepted the start, and has placed it nowhere yet.
-	c.term.apply(func(running *core.Core) { running.RequestStart("vm", "host-0") })
-	c.waitForVMState("vm", apiv1.VmState_VM_STATE_RUNNING)
+	c.Term.Apply(func(running *core.Core) { running.RequestStart("vm", "host-0") })
+	c.WaitForVMState("vm", apiv1.VmState_VM_STATE_RUNNING)
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/testing/knownissue"
@@ -19,59 +21,38 @@ var fleetCount = flag.Int("fleets", 100, "random fleets with a passing plan that
 
 // newRandomFleet returns a cluster with uneven hosts and VMs, pools, groups and up to 85% of each pool's memory used.
 // With hasNetworks, about half of the hosts have a network that half of their VMs need.
-func newRandomFleet(t *testing.T, seed uint64, hasNetworks bool) *cluster {
+func newRandomFleet(t *testing.T, seed uint64, hasNetworks bool) *coretest.Cluster {
 	random := rand.New(rand.NewPCG(seed, 1))
-	c := newCluster(t, seed, 6+random.IntN(25), 3)
-	poolCount, capacityCount, rackCount := 1+random.IntN(len(c.hosts)/8+1), 1+random.IntN(3), 2+random.IntN(6)
+	c := coretest.NewCluster(t, seed, 6+random.IntN(25), 3)
+	poolCount, capacityCount, rackCount := 1+random.IntN(len(c.Hosts)/8+1), 1+random.IntN(3), 2+random.IntN(6)
 	share := min(0.85, 0.55+0.4*random.Float64())
 	remainingBytes := map[string]float64{}
-	for index, h := range c.hosts {
-		h.MemoryBytes = []uint64{32, 48, 24}[random.IntN(capacityCount)] * vmMemoryBytes
+	for index, h := range c.Hosts {
+		h.MemoryBytes = []uint64{32, 48, 24}[random.IntN(capacityCount)] * coretest.VMMemoryBytes
 		h.FailureDomain, h.Labels = fmt.Sprint("rack-", random.IntN(rackCount)), map[string]string{"pool": fmt.Sprint("pool-", index%poolCount)}
 		remainingBytes[h.Labels["pool"]] += share * float64(h.MemoryBytes)
 		if hasNetworks && random.IntN(2) == 0 {
 			h.Networks = []string{"private"}
 		}
 	}
-	c.reconnectHosts()
-	for index := range 12 * len(c.hosts) {
-		h, spec := c.hosts[random.IntN(len(c.hosts))], newSpec(fmt.Sprint("vm-", index))
-		spec.MemoryBytes = []uint64{1, 2, 3, 4, 4, 6, 8, 8, 12, 16, 22, 28}[random.IntN(12)] * vmMemoryBytes
+	c.ReconnectHosts()
+	for index := range 12 * len(c.Hosts) {
+		h, spec := c.Hosts[random.IntN(len(c.Hosts))], coretest.NewSpec(fmt.Sprint("vm-", index))
+		spec.MemoryBytes = []uint64{1, 2, 3, 4, 4, 6, 8, 8, 12, 16, 22, 28}[random.IntN(12)] * coretest.VMMemoryBytes
 		if random.IntN(3) == 0 {
-			spec.Group = fmt.Sprint("group-", random.IntN(len(c.hosts)/2))
+			spec.Group = fmt.Sprint("group-", random.IntN(len(c.Hosts)/2))
 		}
 		if len(h.Networks) > 0 && random.IntN(2) == 0 {
 			spec.Vmm, spec.Nics = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{}}, []*apiv1.NicSpec{{Network: "private"}}
 		}
 		if pool := h.Labels["pool"]; float64(spec.MemoryBytes) <= remainingBytes[pool] {
-			if _, err := call(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: h.Name}); err == nil {
+			if _, err := coretest.Call(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: h.Name}); err == nil {
 				remainingBytes[pool] -= float64(spec.MemoryBytes)
 			}
 		}
 	}
-	c.waitForAgreement()
+	c.WaitForAgreement()
 	return c
-}
-
-// rebootClaimedHosts acts as the hook of the latest wave until it ends or halts. It calls patch, if not nil, while a host is off.
-func (c *cluster) rebootClaimedHosts(maxRebootTime time.Duration, patch func(name string)) *apiv1.Wave {
-	c.t.Helper()
-	for deadline := c.world.Now().Add(time.Hour); c.world.Now().Before(deadline); c.sleep(100 * time.Millisecond) {
-		if wave := mustCall(c, (*core.Core).GetWave, &apiv1.GetWaveRequest{}); wave.State != apiv1.WaveState_WAVE_STATE_RUNNING {
-			return wave
-		}
-		for _, name := range c.claimHosts(0) {
-			h := c.world.GetHost(name)
-			require.NoError(c.t, h.FindDependent())
-			if h.PowerOff(); patch != nil {
-				patch(name)
-			}
-			c.world.Schedule(time.Duration(c.world.Random.Int64N(int64(maxRebootTime))), h.Start)
-			c.acknowledgePatch(name)
-		}
-	}
-	require.FailNow(c.t, "the wave has neither ended nor halted", "%v", c.listWaveHosts())
-	return nil
 }
 
 // The plans of these seeds pass, and whether a small host with the network finds room depends on timing.
@@ -100,32 +81,32 @@ func TestWaveFinishesIfItsPlanPasses(t *testing.T) {
 }
 
 // runPlannedWave runs a random wave if its plan passes, and returns an error unless every host is then done.
-func runPlannedWave(t *testing.T, c *cluster) (isPlanned bool, err error) {
-	random := c.world.Random
+func runPlannedWave(t *testing.T, c *coretest.Cluster) (isPlanned bool, err error) {
+	random := c.World.Random
 	request := &apiv1.StartWaveRequest{Policy: &apiv1.WavePolicy{
 		MaxHosts: random.Uint32N(8), MaxHostsPerDomain: random.Uint32N(3), MaxPerDestination: random.Uint32N(3),
 		NeedsAcknowledgement: true, HealthPeriodNs: int64(300 * time.Millisecond), StallTimeoutNs: int64(10 * time.Second),
 	}}
 	includesAll := random.IntN(3) > 0
-	for index, h := range c.hosts {
+	for index, h := range c.Hosts {
 		if includesAll || index == 0 || random.IntN(2) == 0 {
 			request.Names = append(request.Names, h.Name)
 		}
 	}
-	if read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: request}).BlockerCount > 0 {
+	if coretest.Read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: request}).BlockerCount > 0 {
 		return false, nil
 	}
-	mustCall(c, (*core.Core).StartWave, request)
-	wave := c.rebootClaimedHosts(2*time.Second, nil)
+	coretest.MustCall(c, (*core.Core).StartWave, request)
+	wave := c.RebootClaimedHosts(2*time.Second, nil)
 	if int(wave.DoneCount) != len(request.Names) {
-		err = fmt.Errorf("%d of %d hosts are done; failed: %v", wave.DoneCount, len(request.Names), c.listWaveHosts(hostFailed))
+		err = fmt.Errorf("%d of %d hosts are done; failed: %v", wave.DoneCount, len(request.Names), c.ListWaveHosts(coretest.HostFailed))
 	}
 	groupHosts := map[[2]string]bool{}
-	for _, v := range c.listVMs() {
+	for _, v := range c.ListVMs() {
 		require.Equal(t, apiv1.VmState_VM_STATE_RUNNING, v.State)
 		require.False(t, groupHosts[[2]string{v.Spec.Group, v.Host}], "%s has two VMs of group %s", v.Host, v.Spec.Group)
 		groupHosts[[2]string{v.Spec.Group, v.Host}] = v.Spec.Group != ""
-		require.LessOrEqual(t, c.getHost(v.Host).UsedMemoryBytes, c.getHost(v.Host).MemoryBytes)
+		require.LessOrEqual(t, c.GetHost(v.Host).UsedMemoryBytes, c.GetHost(v.Host).MemoryBytes)
 	}
 	return true, err
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
+	"drainless/internal/controller/core/coretest"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/handoff"
@@ -19,33 +21,26 @@ import (
 
 var waveHostCount = flag.Int("wave-hosts", 0, "hosts in the waves of TestCompareStagings, which is skipped without any")
 
-func (c *cluster) listHostNames(hostCount int) (names []string) {
-	for _, h := range c.hosts[:hostCount] {
-		names = append(names, h.Name)
-	}
-	return names
-}
-
 // runSlowWave runs a wave over half of a fleet with 15 VMs per host, with five-minute reboots and drains of about
 // two minutes. One in crashDivisor patched hosts, or none for zero, crashes 60 s after its first VM arrives.
 func runSlowWave(t *testing.T, hostCount int, policy *apiv1.WavePolicy, crashDivisor int) (wave *apiv1.Wave, patchedCount, lostCount int) {
-	c := newCluster(t, 1, 2*hostCount, 3)
-	c.world.SetTransferTime(func(random *rand.Rand, _ *apiv1.VmSpec) time.Duration {
+	c := coretest.NewCluster(t, 1, 2*hostCount, 3)
+	c.World.SetTransferTime(func(random *rand.Rand, _ *apiv1.VmSpec) time.Duration {
 		return time.Duration(float64(20*time.Second) * min(math.Exp(0.7*random.NormFloat64()), 8))
 	})
-	for index := range 15 * len(c.hosts) {
-		c.term.apply(func(running *core.Core) {
-			_, err := running.CreateVM(&apiv1.CreateVmRequest{Spec: newSpec(fmt.Sprint("vm-", index)), Host: c.hosts[index/15].Name})
+	for index := range 15 * len(c.Hosts) {
+		c.Term.Apply(func(running *core.Core) {
+			_, err := running.CreateVM(&apiv1.CreateVmRequest{Spec: coretest.NewSpec(fmt.Sprint("vm-", index)), Host: c.Hosts[index/15].Name})
 			require.NoError(t, err)
 		})
 	}
-	c.sleep(5 * time.Second)
+	c.Sleep(5 * time.Second)
 	policy.MaxHosts, policy.NeedsAcknowledgement = uint32(hostCount), true
-	c.startWave(policy, c.listHostNames(hostCount)...)
-	for isRunning := true; isRunning; c.sleep(time.Second) {
-		names := c.claimHosts(0)
+	c.StartWave(policy, c.ListHostNames(hostCount)...)
+	for isRunning := true; isRunning; c.Sleep(time.Second) {
+		names := c.ClaimHosts(0)
 		for _, name := range names {
-			h := c.world.GetHost(name)
+			h := c.World.GetHost(name)
 			require.NoError(t, h.FindDependent())
 			h.Reboot(5 * time.Minute)
 			if patchedCount++; crashDivisor > 0 && patchedCount%crashDivisor == 0 {
@@ -53,18 +48,18 @@ func runSlowWave(t *testing.T, hostCount int, policy *apiv1.WavePolicy, crashDiv
 			}
 		}
 		if len(names) > 0 {
-			c.acknowledgePatch(names...)
+			c.AcknowledgePatch(names...)
 		}
-		wave = mustCall(c, (*core.Core).GetWave, &apiv1.GetWaveRequest{})
+		wave = coretest.MustCall(c, (*core.Core).GetWave, &apiv1.GetWaveRequest{})
 		isRunning = wave.State == apiv1.WaveState_WAVE_STATE_RUNNING
 	}
-	c.sleep(10 * time.Minute)
-	return wave, patchedCount, int(c.term.core.GetClusterStatus().LostVmCount)
+	c.Sleep(10 * time.Minute)
+	return wave, patchedCount, int(c.Term.Core.GetClusterStatus().LostVmCount)
 }
 
 func TestDefaultHealthPeriodOutlastsASlowCrash(t *testing.T) {
 	wave, patchedCount, lostCount := runSlowWave(t, 20, &apiv1.WavePolicy{}, 1)
-	require.Equal(t, waveHalted, wave.State)
+	require.Equal(t, coretest.WaveHalted, wave.State)
 	require.Equal(t, []int{1, 1}, []int{patchedCount, lostCount})
 }
 
@@ -93,8 +88,8 @@ func TestCompareStagings(t *testing.T) {
 	}
 }
 
-func (c *cluster) countStageHosts() (hostCounts []int) {
-	for _, member := range c.listWaveHosts() {
+func countStageHosts(c *coretest.Cluster) (hostCounts []int) {
+	for _, member := range c.ListWaveHosts() {
 		for len(hostCounts) < int(member.Stage) {
 			hostCounts = append(hostCounts, 0)
 		}
@@ -103,169 +98,157 @@ func (c *cluster) countStageHosts() (hostCounts []int) {
 	return hostCounts
 }
 
-func newHookPolicy(maxHosts uint32) *apiv1.WavePolicy {
-	return &apiv1.WavePolicy{MaxHosts: maxHosts, NeedsAcknowledgement: true, HealthPeriodNs: int64(time.Second)}
-}
-
-func newFilledCluster(t *testing.T, hostCount int) *cluster {
-	c := newCluster(t, 1, hostCount, 3)
-	for _, h := range c.hosts {
-		c.createVMs(2, h.Name)
-	}
-	return c
-}
-
 func TestStagesGrowWithTheProofsOfTheirRollout(t *testing.T) {
-	c := newFilledCluster(t, 70)
-	policy, names := newHookPolicy(100), c.listHostNames(70)
+	c := coretest.NewFilledCluster(t, 70)
+	policy, names := coretest.NewHookPolicy(100), c.ListHostNames(70)
 	policy.Rollout = "january"
-	require.Equal(t, []uint32{1, 4, 20, 5}, read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: names[:30], Policy: policy}}).StageHostCounts)
-	c.startWave(policy, names[:30]...)
-	require.Equal(t, waveFinished, c.rebootClaimedHosts(time.Second, func(name string) {
+	require.Equal(t, []uint32{1, 4, 20, 5}, coretest.Read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: names[:30], Policy: policy}}).StageHostCounts)
+	c.StartWave(policy, names[:30]...)
+	require.Equal(t, coretest.WaveFinished, c.RebootClaimedHosts(time.Second, func(name string) {
 		if name == "host-10" {
-			c.restartController(0)
+			c.RestartController(0)
 		}
 	}).State)
-	require.Equal(t, []int{1, 4, 20, 5}, c.countStageHosts())
-	c.restartController(0)
-	c.startWave(policy, names[30:]...)
-	require.Equal(t, waveFinished, c.rebootClaimedHosts(time.Second, nil).State)
-	require.Equal(t, []int{40}, c.countStageHosts())
+	require.Equal(t, []int{1, 4, 20, 5}, countStageHosts(c))
+	c.RestartController(0)
+	c.StartWave(policy, names[30:]...)
+	require.Equal(t, coretest.WaveFinished, c.RebootClaimedHosts(time.Second, nil).State)
+	require.Equal(t, []int{40}, countStageHosts(c))
 }
 
 func TestHostThatDoesNotBootDelaysNoLargeStage(t *testing.T) {
-	c := newFilledCluster(t, 20)
-	policy := newHookPolicy(10)
+	c := coretest.NewFilledCluster(t, 20)
+	policy := coretest.NewHookPolicy(10)
 	policy.FirstStageHostCount, policy.PatchTimeoutNs = 10, int64(time.Minute)
-	c.startWave(policy, c.listHostNames(20)...)
-	require.EqualValues(t, 19, c.rebootClaimedHosts(time.Second, func(name string) { c.unreachable[name] = name == "host-0" }).DoneCount)
-	failed := c.listWaveHosts(hostFailed)[0]
-	for _, done := range c.listWaveHosts(hostDone) {
+	c.StartWave(policy, c.ListHostNames(20)...)
+	require.EqualValues(t, 19, c.RebootClaimedHosts(time.Second, func(name string) { c.Unreachable[name] = name == "host-0" }).DoneCount)
+	failed := c.ListWaveHosts(coretest.HostFailed)[0]
+	for _, done := range c.ListWaveHosts(coretest.HostDone) {
 		require.Less(t, done.EndUnixNs, failed.EndUnixNs)
 	}
 }
 
 func TestLossOnAHostOfAnEarlierWaveHaltsItsRollout(t *testing.T) {
-	c := newFilledCluster(t, 3)
-	policy := newHookPolicy(1)
+	c := coretest.NewFilledCluster(t, 3)
+	policy := coretest.NewHookPolicy(1)
 	policy.Rollout = "january"
-	c.startWave(policy, "host-0")
-	c.rebootClaimedHosts(time.Second, nil)
-	c.startWave(policy, "host-1")
-	c.waitForPhase(hostSafe)
-	c.controlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
-	c.sleep(2 * time.Minute)
-	c.hosts[0].Reboot(0)
-	c.sleep(time.Second)
-	require.Equal(t, []string{"host-0"}, c.waitForWave(waveHalted).SuspectHosts)
-	require.Empty(t, c.listWaveHosts(hostSafe))
-	require.False(t, c.getHost("host-1").IsSafeToReboot)
+	c.StartWave(policy, "host-0")
+	c.RebootClaimedHosts(time.Second, nil)
+	c.StartWave(policy, "host-1")
+	c.WaitForPhase(coretest.HostSafe)
+	c.ControlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
+	c.Sleep(2 * time.Minute)
+	c.Hosts[0].Reboot(0)
+	c.Sleep(time.Second)
+	require.Equal(t, []string{"host-0"}, c.WaitForWave(coretest.WaveHalted).SuspectHosts)
+	require.Empty(t, c.ListWaveHosts(coretest.HostSafe))
+	require.False(t, c.GetHost("host-1").IsSafeToReboot)
 }
 
 func TestPauseOfAWaveCountsBeforeAndAfterItsHalt(t *testing.T) {
 	for _, isPausedFirst := range []bool{true, false} {
-		c := newFilledCluster(t, 3)
+		c := coretest.NewFilledCluster(t, 3)
 		isPaused := func() bool {
-			return mustCall(c, asQuery((*core.Core).ClaimWaveHosts), &apiv1.ClaimWaveHostsRequest{}).IsPaused
+			return coretest.MustCall(c, coretest.AsQuery((*core.Core).ClaimWaveHosts), &apiv1.ClaimWaveHostsRequest{}).IsPaused
 		}
-		policy := newHookPolicy(1)
+		policy := coretest.NewHookPolicy(1)
 		policy.Rollout = "january"
-		c.startWave(policy, "host-0")
-		c.rebootClaimedHosts(time.Second, nil)
-		c.startWave(policy, "host-1")
-		c.waitForPhase(hostSafe)
+		c.StartWave(policy, "host-0")
+		c.RebootClaimedHosts(time.Second, nil)
+		c.StartWave(policy, "host-1")
+		c.WaitForPhase(coretest.HostSafe)
 		if isPausedFirst {
-			c.controlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
+			c.ControlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
 		}
-		c.hosts[0].Reboot(0)
-		c.sleep(time.Second)
-		c.waitForWave(waveHalted)
+		c.Hosts[0].Reboot(0)
+		c.Sleep(time.Second)
+		c.WaitForWave(coretest.WaveHalted)
 		require.Equal(t, isPausedFirst, isPaused())
 
-		c.controlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
-		c.restartController(0)
-		c.waitForWave(waveHalted)
+		c.ControlWave(apiv1.WaveAction_WAVE_ACTION_PAUSE)
+		c.RestartController(0)
+		c.WaitForWave(coretest.WaveHalted)
 		require.True(t, isPaused())
-		c.controlWave(apiv1.WaveAction_WAVE_ACTION_RESUME)
+		c.ControlWave(apiv1.WaveAction_WAVE_ACTION_RESUME)
 		require.False(t, isPaused())
 	}
 }
 
 func TestFailuresOfADestinationDoNotFailTheSource(t *testing.T) {
-	c := newCluster(t, 1, 4, 3)
-	c.createVMs(1, "host-0")
-	c.hosts[1].FailsLaunches, c.hosts[2].FailsLaunches = true, true
-	policy := newQuickPolicy(1)
+	c := coretest.NewCluster(t, 1, 4, 3)
+	c.CreateVMs(1, "host-0")
+	c.Hosts[1].FailsLaunches, c.Hosts[2].FailsLaunches = true, true
+	policy := coretest.NewQuickPolicy(1)
 	policy.MaxAttemptCount = 1
-	c.startWave(policy, "host-0")
-	wave := c.waitForWave(waveFinished)
+	c.StartWave(policy, "host-0")
+	wave := c.WaitForWave(coretest.WaveFinished)
 	require.Equal(t, []uint32{1, 2}, []uint32{wave.DoneCount, wave.Drain.FailedCount})
 }
 
 func TestDrainNeverPausesAVMThatItsOptionsCannotMove(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
+	c := coretest.NewCluster(t, 1, 2, 3)
 	isUnsupported := true
-	c.config.CheckHandoffOptions = func(spec *apiv1.VmSpec, _ *apiv1.HandoffOptions) error {
+	c.Config.CheckHandoffOptions = func(spec *apiv1.VmSpec, _ *apiv1.HandoffOptions) error {
 		if isUnsupported && spec.Name == "vm-1" {
 			return fmt.Errorf("the VMM of %s lacks the mode", spec.Name)
 		}
 		return nil
 	}
-	c.restartController(0)
-	c.createVMs(2, "host-0")
-	requireRefusal(c, (*core.Core).DrainHosts, &apiv1.DrainHostsRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "lacks the mode")
-	requireRefusal(c, (*core.Core).StartWave, &apiv1.StartWaveRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "lacks the mode")
-	require.False(t, c.getHost("host-0").IsCordoned)
+	c.RestartController(0)
+	c.CreateVMs(2, "host-0")
+	coretest.RequireRefusal(c, (*core.Core).DrainHosts, &apiv1.DrainHostsRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "lacks the mode")
+	coretest.RequireRefusal(c, (*core.Core).StartWave, &apiv1.StartWaveRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "lacks the mode")
+	require.False(t, c.GetHost("host-0").IsCordoned)
 
 	// The same VM may arrive after the request was accepted.
 	isUnsupported = false
-	drainID := c.drainHosts(1, "host-0")
+	drainID := c.DrainHosts(1, "host-0")
 	isUnsupported = true
 	for range 2 {
-		c.sleep(time.Minute)
-		require.True(t, c.getDrain(drainID).NeedsOperator)
-		require.Len(t, c.listMigrations(&apiv1.ListMigrationsRequest{}), 1)
-		c.restartController(0)
+		c.Sleep(time.Minute)
+		require.True(t, c.GetDrain(drainID).NeedsOperator)
+		require.Len(t, c.ListMigrations(&apiv1.ListMigrationsRequest{}), 1)
+		c.RestartController(0)
 	}
 }
 
 func TestHostThatNoVMCanReachWidensNoStage(t *testing.T) {
-	c := newCluster(t, 1, 9, 3)
-	for _, h := range c.hosts[1:] {
-		c.createVMs(2, h.Name)
+	c := coretest.NewCluster(t, 1, 9, 3)
+	for _, h := range c.Hosts[1:] {
+		c.CreateVMs(2, h.Name)
 	}
-	c.hosts[0].Labels = map[string]string{"pool": "empty"}
-	c.hosts[0].Reboot(0)
-	c.sleep(2 * time.Second)
-	c.startWave(newHookPolicy(100), c.listHostNames(7)...)
-	require.Equal(t, waveFinished, c.rebootClaimedHosts(time.Second, nil).State)
-	require.Equal(t, apiv1.WaveHostProof_WAVE_HOST_PROOF_NO_VM, c.listWaveHosts()[0].Proof)
-	require.Equal(t, []int{1, 1, 4, 1}, c.countStageHosts())
+	c.Hosts[0].Labels = map[string]string{"pool": "empty"}
+	c.Hosts[0].Reboot(0)
+	c.Sleep(2 * time.Second)
+	c.StartWave(coretest.NewHookPolicy(100), c.ListHostNames(7)...)
+	require.Equal(t, coretest.WaveFinished, c.RebootClaimedHosts(time.Second, nil).State)
+	require.Equal(t, apiv1.WaveHostProof_WAVE_HOST_PROOF_NO_VM, c.ListWaveHosts()[0].Proof)
+	require.Equal(t, []int{1, 1, 4, 1}, countStageHosts(c))
 }
 
 func TestMoveIsNotRepeatedAfterAPermanentFailure(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.createVM("vm", "host-0")
-	c.hosts[1].LaunchError = &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: errors.New("the ring is corrupt")}
-	requireRefusal(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Wait: true}, codes.Aborted, "the ring is corrupt")
-	drainID := c.drainHosts(1, "host-0")
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.Hosts[1].LaunchError = &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: errors.New("the ring is corrupt")}
+	coretest.RequireRefusal(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Wait: true}, codes.Aborted, "the ring is corrupt")
+	drainID := c.DrainHosts(1, "host-0")
 	for range 2 {
-		c.sleep(time.Minute)
-		require.True(t, c.getDrain(drainID).NeedsOperator)
-		require.Len(t, c.listMigrations(&apiv1.ListMigrationsRequest{}), 2)
-		c.restartController(0)
+		c.Sleep(time.Minute)
+		require.True(t, c.GetDrain(drainID).NeedsOperator)
+		require.Len(t, c.ListMigrations(&apiv1.ListMigrationsRequest{}), 2)
+		c.RestartController(0)
 	}
 }
 
 func TestSingleStageEndsOnlyAfterAVMHasProvenItsPatch(t *testing.T) {
 	for _, hasBadPatch := range []bool{false, true} {
-		c := newFilledCluster(t, 4)
-		policy := newHookPolicy(2)
+		c := coretest.NewFilledCluster(t, 4)
+		policy := coretest.NewHookPolicy(2)
 		policy.FirstStageHostCount, policy.HealthPeriodNs = 2, int64(10*time.Second)
-		c.startWave(policy, "host-0", "host-1")
-		wave := c.rebootClaimedHosts(time.Second, func(name string) {
-			c.repeat(3*time.Second, func() {
-				if h := c.world.GetHost(name); hasBadPatch && h.FindDependent() != nil {
+		c.StartWave(policy, "host-0", "host-1")
+		wave := c.RebootClaimedHosts(time.Second, func(name string) {
+			c.Repeat(3*time.Second, func() {
+				if h := c.World.GetHost(name); hasBadPatch && h.FindDependent() != nil {
 					h.Reboot(0)
 				}
 			})
@@ -281,47 +264,47 @@ func TestSingleStageEndsOnlyAfterAVMHasProvenItsPatch(t *testing.T) {
 
 // runSingleStage patches host-0, which has two VMs, and then the empty host-1. changeSampleVM
 // runs before the reboots, with the name of the only sample VM.
-func runSingleStage(t *testing.T, changeSampleVM func(c *cluster, name string)) *apiv1.Wave {
-	c := newCluster(t, 1, 4, 3)
-	c.createVM("sample", "host-0")
-	c.createVM("other", "host-0")
-	policy := newHookPolicy(2)
+func runSingleStage(t *testing.T, changeSampleVM func(c *coretest.Cluster, name string)) *apiv1.Wave {
+	c := coretest.NewCluster(t, 1, 4, 3)
+	c.CreateVM("sample", "host-0")
+	c.CreateVM("other", "host-0")
+	policy := coretest.NewHookPolicy(2)
 	policy.FirstStageHostCount, policy.StallTimeoutNs = 2, int64(time.Minute)
-	c.startWave(policy, "host-0", "host-1")
-	c.waitUntil("both hosts are safe", func() bool { return len(c.listSafeHosts()) == 2 })
-	require.Len(t, c.claimHosts(0), 2)
+	c.StartWave(policy, "host-0", "host-1")
+	c.WaitUntil("both hosts are safe", func() bool { return len(c.ListSafeHosts()) == 2 })
+	require.Len(t, c.ClaimHosts(0), 2)
 	changeSampleVM(c, "sample")
-	for index, h := range c.hosts[:2] {
+	for index, h := range c.Hosts[:2] {
 		h.Reboot(time.Duration(1+5*index) * time.Second)
-		c.acknowledgePatch(h.Name)
+		c.AcknowledgePatch(h.Name)
 	}
-	wave := c.rebootClaimedHosts(time.Second, nil)
-	require.Equal(t, waveFinished, wave.State)
+	wave := c.RebootClaimedHosts(time.Second, nil)
+	require.Equal(t, coretest.WaveFinished, wave.State)
 	return wave
 }
 
 func TestSingleStageWaitsForAMigratingSampleVMUntilTheStallTimeout(t *testing.T) {
 	for transferTime, expectedProvenCount := range map[time.Duration]uint32{30 * time.Second: 1, 2 * time.Minute: 0} {
-		wave := runSingleStage(t, func(c *cluster, name string) {
-			c.stopAndWait("other")
-			c.setTransferTime(transferTime)
-			c.startMigration(name, "")
+		wave := runSingleStage(t, func(c *coretest.Cluster, name string) {
+			c.StopAndWait("other")
+			c.SetTransferTime(transferTime)
+			c.StartMigration(name, "")
 		})
 		require.Equal(t, expectedProvenCount, wave.Stage.ProvenCount, transferTime)
 	}
 }
 
 func TestSingleStageReplacesASampleVMThatCannotReturn(t *testing.T) {
-	for name, changeSampleVM := range map[string]func(*cluster, string){
-		"stopped": (*cluster).stopAndWait,
-		"deleted before a failover": func(c *cluster, name string) {
-			c.stopAndWait(name)
-			mustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: name})
-			c.restartController(0)
+	for name, changeSampleVM := range map[string]func(*coretest.Cluster, string){
+		"stopped": (*coretest.Cluster).StopAndWait,
+		"deleted before a failover": func(c *coretest.Cluster, name string) {
+			c.StopAndWait(name)
+			coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: name})
+			c.RestartController(0)
 		},
-		"migrating beyond the stall timeout": func(c *cluster, name string) {
-			c.setTransferTime(2 * time.Minute)
-			c.startMigration(name, "")
+		"migrating beyond the stall timeout": func(c *coretest.Cluster, name string) {
+			c.SetTransferTime(2 * time.Minute)
+			c.StartMigration(name, "")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -332,9 +315,9 @@ func TestSingleStageReplacesASampleVMThatCannotReturn(t *testing.T) {
 }
 
 func TestSingleStageEndsWithoutARunningFormerVM(t *testing.T) {
-	wave := runSingleStage(t, func(c *cluster, name string) {
-		c.stopAndWait(name)
-		c.stopAndWait("other")
+	wave := runSingleStage(t, func(c *coretest.Cluster, name string) {
+		c.StopAndWait(name)
+		c.StopAndWait("other")
 	})
 	require.Equal(t, []uint32{2, 0}, []uint32{wave.DoneCount, wave.Stage.ProvenCount})
 }
