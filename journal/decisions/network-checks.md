@@ -38,7 +38,7 @@ Dropped frames count against the pause budget instead of a new one: each costs a
 
 ## Costs
 
-- Nothing runs in the pause: the checks end when it begins. A fault in the last 250 ms before it, or the last 2 s for one that only probes show, is found only afterwards.
+- The pause waits for no check, and they end when it begins. A fault in the last 250 ms before it, or the last 2 s for one that only probes show, is found only afterwards.
 - A blocked exchange takes 1 s, and another for the third hosts. So each migration on an isolated network starts about 2 s later.
 - Each host opens three TLS connections per network every 10 s. Those probes are unicast.
 - With the spanning tree protocol, each boot and migration waits twice the forward delay.

@@ -113,6 +113,9 @@ func (f *fakeVMM) Launch(_ context.Context, config vmm.Config) (vmm.Instance, er
 func (f *fakeVMM) Adopt(context.Context, vmm.Config) (vmm.Instance, error) { return f, nil }
 
 func (f *fakeVMM) Migrate(ctx context.Context, stream vmm.Stream, _ vmm.MigrationOptions) error {
+	if _, _, err := stream.WaitForPausePermission(0); err != nil {
+		return err
+	}
 	if f.onMigrate(ctx); ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -121,6 +124,10 @@ func (f *fakeVMM) Migrate(ctx context.Context, stream vmm.Stream, _ vmm.Migratio
 }
 
 type fakeStream struct{ vmm.Stream }
+
+func (fakeStream) WaitForPausePermission(time.Duration) (time.Time, bool, error) {
+	return time.Time{}, true, nil
+}
 
 func (fakeStream) BeginPause() error { return nil }
 
@@ -145,6 +152,7 @@ type host struct {
 	name, address string
 	config        network.Config
 	stopAgent     func()
+	stream        vmm.Stream
 	// fault is the last that was reported for the guest, or nil.
 	fault atomic.Pointer[string]
 }
@@ -174,7 +182,7 @@ func requireIsolation(t *testing.T) {
 
 // newHost returns a host that expects guests from "source".
 func newHost(t *testing.T, authority *pkitest.Authority, name string, connection network.Network) *host {
-	h := &host{fakeVMM: &fakeVMM{guest: port{t: t}}, name: name}
+	h := &host{fakeVMM: &fakeVMM{guest: port{t: t}}, name: name, stream: fakeStream{}}
 	h.config = network.Config{
 		Host: name, Networks: map[string]network.Network{testnetwork.Name: connection},
 		Transport: transport.New(authority.Issue(pki.RoleHost, name), nil), Logger: slog.Default(),
@@ -242,7 +250,7 @@ func startHosts(t *testing.T, sourceName string) (source, destination *host) {
 // tryMigration returns with the guest stopped, after precopy has run, unless it fails.
 func (h *host) tryMigration(t *testing.T, destination *host, precopy func(context.Context)) error {
 	h.onMigrate = precopy
-	return h.instance.Migrate(t.Context(), fakeStream{}, vmm.MigrationOptions{Command: &nodepb.StartAttempt{
+	return h.instance.Migrate(t.Context(), h.stream, vmm.MigrationOptions{Command: &nodepb.StartAttempt{
 		Assignment: &nodepb.Assignment{Spec: &apiv1.VmSpec{}, AttemptId: attemptID}, Destination: destination.name, DestinationAddress: destination.address,
 	}})
 }

@@ -112,6 +112,23 @@ func TestNetworkThatBreaksDuringPrecopyEndsTheAttempt(t *testing.T) {
 	require.Equal(t, handoff.SideDestination, hosts[0].requireRefusal(err, "network test does not work on destination"))
 }
 
+// barrierStream calls wait before it permits the pause.
+type barrierStream struct {
+	fakeStream
+	wait func()
+}
+
+func (s barrierStream) WaitForPausePermission(time.Duration) (time.Time, bool, error) {
+	s.wait()
+	return time.Now(), true, nil
+}
+
+func TestNetworkThatBreaksJustBeforeTheBarrierEndsTheAttempt(t *testing.T) {
+	hosts := startVerifiedSegment(t, 2)
+	hosts[0].stream = barrierStream{wait: func() { require.NoError(t, moveToOtherSegment(hosts[1])) }}
+	hosts[0].requireRefusal(hosts[0].tryMove(hosts[1]), "no probe crosses")
+}
+
 func TestWorkingNetworkIsVerified(t *testing.T) {
 	hosts := startVerifiedSegment(t, 2)
 	require.Equal(t, verified, hosts[0].moveGuest(hosts[1]))

@@ -86,7 +86,8 @@ func startReceiver(ctx context.Context, nics []nic, taps []*tap) (*receiver, err
 	r.forwardingCtx, r.endForwarding = context.WithCancel(ctx)
 	context.AfterFunc(r.forwardingCtx, func() {
 		// The mirrors show when a misrouted NIC receives its frames after all.
-		for r.hasMisroutedNIC() && clock.Sleep(ctx, inspectionInterval) == nil {
+		for r.hasMisroutedNIC() && ctx.Err() == nil {
+			_ = clock.Sleep(ctx, inspectionInterval) // The loop's condition has its error.
 		}
 		r.close()
 	})

@@ -144,6 +144,16 @@ type watchedStream struct {
 	vmm.Stream
 	// endChecks also ends the pre-copy if cause is not nil. Only its first call has an effect.
 	endChecks func(cause error)
+	// checkOnce checks the destination at its first call.
+	checkOnce func() error
+}
+
+// WaitForPausePermission checks the destination after a barrier, which may have held the attempt for long.
+func (s watchedStream) WaitForPausePermission(timeout time.Duration) (barrierTime time.Time, isPermitted bool, err error) {
+	if barrierTime, isPermitted, err = s.Stream.WaitForPausePermission(timeout); err == nil && isPermitted && !barrierTime.IsZero() {
+		err = s.checkOnce()
+	}
+	return barrierTime, isPermitted, err
 }
 
 func (s watchedStream) BeginPause() error {
@@ -166,17 +176,23 @@ func (i *instance) migrateWhileVerified(ctx context.Context, stream vmm.Stream, 
 			}
 		})
 	}
-	for _, port := range verifiedPorts {
-		go func() {
-			for clock.Sleep(checkCtx, verificationInterval) == nil {
-				result, _ := port.checkDestination(checkCtx, options.Command, true) // The pre-copy finds a failed link by itself.
-				if err := port.refuseDestination(options.Command, result); err != nil {
-					endChecks(err)
-				}
+	checkPorts := func() error {
+		for _, port := range verifiedPorts {
+			result, _ := port.checkDestination(checkCtx, options.Command, true) // The pre-copy finds a failed link by itself.
+			if err := port.refuseDestination(options.Command, result); err != nil {
+				return err
 			}
-		}()
+		}
+		return nil
 	}
-	err := i.Instance.Migrate(precopyCtx, watchedStream{Stream: stream, endChecks: endChecks}, options)
+	go func() {
+		for clock.Sleep(checkCtx, verificationInterval) == nil {
+			if err := checkPorts(); err != nil {
+				endChecks(err)
+			}
+		}
+	}()
+	err := i.Instance.Migrate(precopyCtx, watchedStream{Stream: stream, endChecks: endChecks, checkOnce: sync.OnceValue(checkPorts)}, options)
 	if endChecks(nil); refusal != nil {
 		return refusal
 	}
