@@ -15,6 +15,8 @@ import (
 
 type pipeConn struct{ net.Conn }
 
+func (pipeConn) PeerCertificate() pki.CertificateID { return pki.CertificateID{} }
+
 func (pipeConn) Peer() pki.Identity { return pki.Identity{Role: pki.RoleHost, Name: "destination"} }
 
 func (pipeConn) NegotiatedProtocol() string { return handoffProtocol.ListNames()[0] }

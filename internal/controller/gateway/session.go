@@ -158,6 +158,8 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	if hello != nil {
 		s.helloCount++
 		hello.Session, hello.Node, hello.Stamp, hello.HelloNumber = s.id, s.node, s.stamp, s.helloCount
+		certificate := transport.GetPeerCertificate(s.stream.Context())
+		hello.CertificateSerialNumber, hello.CertificateNotBeforeUnix = certificate.SerialNumber, certificate.NotBeforeUnix
 		hello.HasPosition = s.hasPosition(link)
 		link.send(hello)
 	}

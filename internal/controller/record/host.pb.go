@@ -56,8 +56,18 @@ type Host struct {
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	KernelVersion string   `protobuf:"bytes,18,opt,name=kernel_version,json=kernelVersion,proto3" json:"kernel_version,omitempty"`
 	AgentVersion  string   `protobuf:"bytes,19,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It stands for the store node or the controller with its name, on a machine without an agent.
+	IsAgentless bool `protobuf:"varint,100,opt,name=is_agentless,json=isAgentless,proto3" json:"is_agentless,omitempty"`
+	// The greatest capacity that a Hello may declare. Where one is lower, memory_bytes or cpu_count applies.
+	ApprovedMemoryBytes uint64 `protobuf:"varint,101,opt,name=approved_memory_bytes,json=approvedMemoryBytes,proto3" json:"approved_memory_bytes,omitempty"`
+	ApprovedCpuCount    uint32 `protobuf:"varint,102,opt,name=approved_cpu_count,json=approvedCpuCount,proto3" json:"approved_cpu_count,omitempty"`
+	// What its last Hello has declared, if that needs an operator's approval.
+	Unapproved *HostDeclaration `protobuf:"bytes,103,opt,name=unapproved,proto3" json:"unapproved,omitempty"`
+	// The newest certificate with which it was admitted, as in pki.CertificateID.
+	CertificateSerialNumber  string `protobuf:"bytes,104,opt,name=certificate_serial_number,json=certificateSerialNumber,proto3" json:"certificate_serial_number,omitempty"`
+	CertificateNotBeforeUnix int64  `protobuf:"varint,105,opt,name=certificate_not_before_unix,json=certificateNotBeforeUnix,proto3" json:"certificate_not_before_unix,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -244,11 +254,122 @@ func (x *Host) GetAgentVersion() string {
 	return ""
 }
 
+func (x *Host) GetIsAgentless() bool {
+	if x != nil {
+		return x.IsAgentless
+	}
+	return false
+}
+
+func (x *Host) GetApprovedMemoryBytes() uint64 {
+	if x != nil {
+		return x.ApprovedMemoryBytes
+	}
+	return 0
+}
+
+func (x *Host) GetApprovedCpuCount() uint32 {
+	if x != nil {
+		return x.ApprovedCpuCount
+	}
+	return 0
+}
+
+func (x *Host) GetUnapproved() *HostDeclaration {
+	if x != nil {
+		return x.Unapproved
+	}
+	return nil
+}
+
+func (x *Host) GetCertificateSerialNumber() string {
+	if x != nil {
+		return x.CertificateSerialNumber
+	}
+	return ""
+}
+
+func (x *Host) GetCertificateNotBeforeUnix() int64 {
+	if x != nil {
+		return x.CertificateNotBeforeUnix
+	}
+	return 0
+}
+
+// HostDeclaration is the part of a Hello that attracts VMs.
+type HostDeclaration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	FailureDomain string                 `protobuf:"bytes,2,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	MemoryBytes   uint64                 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	CpuCount      uint32                 `protobuf:"varint,4,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostDeclaration) Reset() {
+	*x = HostDeclaration{}
+	mi := &file_internal_controller_record_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostDeclaration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostDeclaration) ProtoMessage() {}
+
+func (x *HostDeclaration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostDeclaration.ProtoReflect.Descriptor instead.
+func (*HostDeclaration) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HostDeclaration) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *HostDeclaration) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
+func (x *HostDeclaration) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *HostDeclaration) GetCpuCount() uint32 {
+	if x != nil {
+		return x.CpuCount
+	}
+	return 0
+}
+
 var File_internal_controller_record_host_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\xa2\a\n" +
+	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\xe8\t\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
@@ -274,10 +395,23 @@ const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12%\n" +
 	"\x0ekernel_version\x18\x12 \x01(\tR\rkernelVersion\x12#\n" +
-	"\ragent_version\x18\x13 \x01(\tR\fagentVersion\x1a9\n" +
+	"\ragent_version\x18\x13 \x01(\tR\fagentVersion\x12!\n" +
+	"\fis_agentless\x18d \x01(\bR\visAgentless\x122\n" +
+	"\x15approved_memory_bytes\x18e \x01(\x04R\x13approvedMemoryBytes\x12,\n" +
+	"\x12approved_cpu_count\x18f \x01(\rR\x10approvedCpuCount\x12D\n" +
+	"\n" +
+	"unapproved\x18g \x01(\v2$.drainless.record.v1.HostDeclarationR\n" +
+	"unapproved\x12:\n" +
+	"\x19certificate_serial_number\x18h \x01(\tR\x17certificateSerialNumber\x12=\n" +
+	"\x1bcertificate_not_before_unix\x18i \x01(\x03R\x18certificateNotBeforeUnix\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B&Z$drainless/internal/controller/recordb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8c\x01\n" +
+	"\x0fHostDeclaration\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12%\n" +
+	"\x0efailure_domain\x18\x02 \x01(\tR\rfailureDomain\x12!\n" +
+	"\fmemory_bytes\x18\x03 \x01(\x04R\vmemoryBytes\x12\x1b\n" +
+	"\tcpu_count\x18\x04 \x01(\rR\bcpuCountB&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_host_proto_rawDescOnce sync.Once
@@ -291,22 +425,24 @@ func file_internal_controller_record_host_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_host_proto_rawDescData
 }
 
-var file_internal_controller_record_host_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_controller_record_host_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_controller_record_host_proto_goTypes = []any{
 	(*Host)(nil),            // 0: drainless.record.v1.Host
-	nil,                     // 1: drainless.record.v1.Host.LabelsEntry
-	(*HostMaintenance)(nil), // 2: drainless.record.v1.HostMaintenance
-	(*nodepb.Origin)(nil),   // 3: drainless.v1.Origin
+	(*HostDeclaration)(nil), // 1: drainless.record.v1.HostDeclaration
+	nil,                     // 2: drainless.record.v1.Host.LabelsEntry
+	(*HostMaintenance)(nil), // 3: drainless.record.v1.HostMaintenance
+	(*nodepb.Origin)(nil),   // 4: drainless.v1.Origin
 }
 var file_internal_controller_record_host_proto_depIdxs = []int32{
-	1, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
-	2, // 1: drainless.record.v1.Host.maintenance:type_name -> drainless.record.v1.HostMaintenance
-	3, // 2: drainless.record.v1.Host.origin:type_name -> drainless.v1.Origin
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: drainless.record.v1.Host.labels:type_name -> drainless.record.v1.Host.LabelsEntry
+	3, // 1: drainless.record.v1.Host.maintenance:type_name -> drainless.record.v1.HostMaintenance
+	4, // 2: drainless.record.v1.Host.origin:type_name -> drainless.v1.Origin
+	1, // 3: drainless.record.v1.Host.unapproved:type_name -> drainless.record.v1.HostDeclaration
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_host_proto_init() }
@@ -321,7 +457,7 @@ func file_internal_controller_record_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_host_proto_rawDesc), len(file_internal_controller_record_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,7 +57,21 @@ type Change struct {
 }
 
 // GetKey implements Record.
-func (r *Host) GetKey() string { return "host/" + r.Name }
+func (r *Host) GetKey() string {
+	if r.IsAgentless {
+		return "agentless/" + r.Name
+	}
+	return "host/" + r.Name
+}
+
+// GetKey implements Record.
+func (r *Machine) GetKey() string { return formatKey("machine", r.Id) }
+
+// GetKey implements Record.
+func (r *Permit) GetKey() string { return formatKey("permit", r.Number) }
+
+// GetKey implements Record.
+func (r *Revocation) GetKey() string { return "revocation/" + r.Role + "/" + r.Name }
 
 // GetKey implements Record.
 func (r *Vm) GetKey() string { return "vm/" + r.GetSpec().GetName() }
@@ -102,6 +116,7 @@ func (r *Feature) GetKey() string { return featurePrefix + r.Name }
 func formatKey(kind string, number uint64) string { return fmt.Sprintf("%s/%016x", kind, number) }
 
 var constructors = map[string]func() Record{
+	"agentless":      func() Record { return &Host{} },
 	"archive":        func() Record { return &Archive{} },
 	"archivecontent": func() Record { return &ArchiveContent{} },
 	"attempt":        func() Record { return &Attempt{} },
@@ -109,7 +124,10 @@ var constructors = map[string]func() Record{
 	"disk":           func() Record { return &Disk{} },
 	"feature":        func() Record { return &Feature{} },
 	"host":           func() Record { return &Host{} },
+	"machine":        func() Record { return &Machine{} },
+	"permit":         func() Record { return &Permit{} },
 	"request":        func() Record { return &Request{} },
+	"revocation":     func() Record { return &Revocation{} },
 	"store":          func() Record { return &Store{} },
 	"tombstone":      func() Record { return &Tombstone{} },
 	"vm":             func() Record { return &Vm{} },

@@ -130,6 +130,9 @@ type Envelope struct {
 	Stamp int64  `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// With a Hello: counts those that the gateway has sent for the stream, on any link.
 	HelloNumber uint64 `protobuf:"varint,8,opt,name=hello_number,json=helloNumber,proto3" json:"hello_number,omitempty"`
+	// With a Hello: the node's certificate, as in pki.CertificateID.
+	CertificateSerialNumber  string `protobuf:"bytes,100,opt,name=certificate_serial_number,json=certificateSerialNumber,proto3" json:"certificate_serial_number,omitempty"`
+	CertificateNotBeforeUnix int64  `protobuf:"varint,101,opt,name=certificate_not_before_unix,json=certificateNotBeforeUnix,proto3" json:"certificate_not_before_unix,omitempty"`
 	// With a Hello: the node has a position in the leader's records.
 	HasPosition bool `protobuf:"varint,12,opt,name=has_position,json=hasPosition,proto3" json:"has_position,omitempty"`
 	// Without a body: the cause for which the leader refuses the node.
@@ -206,6 +209,20 @@ func (x *Envelope) GetStamp() int64 {
 func (x *Envelope) GetHelloNumber() uint64 {
 	if x != nil {
 		return x.HelloNumber
+	}
+	return 0
+}
+
+func (x *Envelope) GetCertificateSerialNumber() string {
+	if x != nil {
+		return x.CertificateSerialNumber
+	}
+	return ""
+}
+
+func (x *Envelope) GetCertificateNotBeforeUnix() int64 {
+	if x != nil {
+		return x.CertificateNotBeforeUnix
 	}
 	return 0
 }
@@ -674,12 +691,14 @@ const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12F\n" +
-	"\x11followed_position\x18\x10 \x01(\v2\x19.drainless.v1.LogPositionR\x10followedPosition\"\xab\x06\n" +
+	"\x11followed_position\x18\x10 \x01(\v2\x19.drainless.v1.LogPositionR\x10followedPosition\"\xa6\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12!\n" +
-	"\fhello_number\x18\b \x01(\x04R\vhelloNumber\x12!\n" +
+	"\fhello_number\x18\b \x01(\x04R\vhelloNumber\x12:\n" +
+	"\x19certificate_serial_number\x18d \x01(\tR\x17certificateSerialNumber\x12=\n" +
+	"\x1bcertificate_not_before_unix\x18e \x01(\x03R\x18certificateNotBeforeUnix\x12!\n" +
 	"\fhas_position\x18\f \x01(\bR\vhasPosition\x12\x18\n" +
 	"\arefusal\x18\x0f \x01(\tR\arefusal\x12>\n" +
 	"\fhost_message\x18\x04 \x01(\v2\x19.drainless.v1.HostMessageH\x00R\vhostMessage\x12>\n" +

@@ -49,6 +49,10 @@ func newSecureConn(ctx context.Context, tcp net.Conn, newSide func(net.Conn, *tl
 
 func (c *secureConn) Peer() pki.Identity { return c.peer }
 
+func (c *secureConn) PeerCertificate() pki.CertificateID {
+	return pki.GetCertificateID(c.tls.ConnectionState().PeerCertificates[0])
+}
+
 func (c *secureConn) NegotiatedProtocol() string { return c.tls.ConnectionState().NegotiatedProtocol }
 
 // Read waits for one record, and then adds the records that have already left the kernel.

@@ -73,15 +73,26 @@ func WithMaxReconnectDelay(maxDelay time.Duration) grpc.DialOption {
 	})
 }
 
+func getAuthInfo(ctx context.Context) (info authInfo, isVerified bool) {
+	if remote, ok := peer.FromContext(ctx); ok {
+		info, isVerified = remote.AuthInfo.(authInfo)
+	}
+	return info, isVerified
+}
+
 // GetPeer returns the verified identity of the other side of the RPC in ctx.
 // Its error is a gRPC status.
 func GetPeer(ctx context.Context) (pki.Identity, error) {
-	if remote, ok := peer.FromContext(ctx); ok {
-		if info, ok := remote.AuthInfo.(authInfo); ok {
-			return info.identity, nil
-		}
+	if info, isVerified := getAuthInfo(ctx); isVerified {
+		return info.identity, nil
 	}
 	return pki.Identity{}, status.Error(codes.Unauthenticated, "the call has no verified peer")
+}
+
+// GetPeerCertificate returns the id of the certificate of GetPeer, or the zero value if that fails.
+func GetPeerCertificate(ctx context.Context) pki.CertificateID {
+	info, _ := getAuthInfo(ctx)
+	return info.certificate
 }
 
 // RequireRole is GetPeer, and fails with PermissionDenied unless the peer has one of allowedRoles.
@@ -95,7 +106,8 @@ func RequireRole(ctx context.Context, allowedRoles ...pki.Role) (pki.Identity, e
 
 type authInfo struct {
 	credentials.CommonAuthInfo
-	identity pki.Identity
+	identity    pki.Identity
+	certificate pki.CertificateID
 }
 
 func (authInfo) AuthType() string { return "tls" }
@@ -125,7 +137,7 @@ func addAuthInfo(conn Conn, err error) (net.Conn, credentials.AuthInfo, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return conn, authInfo{credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity}, conn.Peer()}, nil
+	return conn, authInfo{credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity}, conn.Peer(), conn.PeerCertificate()}, nil
 }
 
 func (grpcCredentials) Info() credentials.ProtocolInfo {

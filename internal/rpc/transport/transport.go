@@ -27,6 +27,8 @@ type Conn interface {
 	net.Conn
 	// Peer returns the verified identity of the other side.
 	Peer() pki.Identity
+	// PeerCertificate returns the id of the other side's certificate.
+	PeerCertificate() pki.CertificateID
 	// NegotiatedProtocol returns the ALPN result, which is empty if either side offered no name.
 	NegotiatedProtocol() string
 }

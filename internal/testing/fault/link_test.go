@@ -25,6 +25,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 type pipeConn struct{ net.Conn }
 
+func (pipeConn) PeerCertificate() pki.CertificateID { return pki.CertificateID{} }
+
 func (pipeConn) Peer() pki.Identity { return pki.Identity{Name: senderName, Role: pki.RoleHost} }
 
 func (pipeConn) NegotiatedProtocol() string { return "" }
