@@ -85,7 +85,8 @@ func limitRuntimeDirectory(c *clustertest.LoadedFixture) (fillDirectory func()) 
 		t.Skip("mounting needs CAP_SYS_ADMIN")
 	}
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = unix.Unmount(full.RuntimeDirectory, unix.MNT_DETACH) })
+	// After the unmount, nothing would find the guests of this host.
+	t.Cleanup(func() { _, _ = full.PowerOff(), unix.Unmount(full.RuntimeDirectory, unix.MNT_DETACH) })
 	require.NoError(t, full.Start(c.Context))
 	c.WaitUntil("host-1 has reserved the space for its floors", func() bool {
 		info, err := os.Stat(filepath.Join(full.RuntimeDirectory, "floors"))

@@ -9,8 +9,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
@@ -53,7 +55,19 @@ func startConfiguredCluster(t *testing.T, config cluster.Config) *testCluster {
 	install := exec.Command("install", "/dev/stdin", filepath.Join(c.directory, "hook"))
 	install.Stdin = strings.NewReader(hookScript)
 	require.NoError(t, install.Run())
+	t.Cleanup(c.killHookRunners)
 	return c
+}
+
+// killHookRunners ends the runners of this test, each of which outlives its command until it has reported its open hooks.
+func (c *testCluster) killHookRunners() {
+	processes, err := procfs.AllProcs()
+	require.NoError(c.T, err)
+	for _, process := range processes {
+		if directory, _ := process.Cwd(); directory == c.directory {
+			_ = syscall.Kill(process.PID, syscall.SIGKILL)
+		}
+	}
 }
 
 // command is a drainless command that runs in the background.

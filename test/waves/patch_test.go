@@ -181,7 +181,7 @@ func TestWaveOfTheReleaseContinuesAfterAnUpgrade(t *testing.T) {
 	c.fillHosts(4, 1)
 	c.OperatorBinary = clustertest.BuildRelease(t).Binary
 	wave := c.startCommand("wave start --hook ./hook --health-period 100ms %s %s", tolerantFlags, c.writeHostList(4))
-	c.OperatorBinary = ""
+	c.OperatorBinary = clustertest.Build(t)
 	current := cluster.Program{Binary: clustertest.Build(t)}
 	c.serveHooks(wave, func(host string) {
 		switch host {
