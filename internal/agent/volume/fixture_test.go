@@ -61,7 +61,7 @@ type testAttachment struct {
 	probes  []func(error)
 	queries []func(vdisk.Epoch)
 
-	isCurrentOwner, isRecoveryPending bool
+	isRecoveryPending bool
 }
 
 func (a *testAttachment) IsRecoveryPending() bool { return a.isRecoveryPending }
@@ -71,8 +71,6 @@ func (a *testAttachment) ImportState(exported []byte) (err error) {
 	a.isRecoveryPending, err = strconv.ParseBool(string(exported))
 	return err
 }
-
-func (a *testAttachment) SetCurrentOwner(isCurrentOwner bool) { a.isCurrentOwner = isCurrentOwner }
 
 func (a *testAttachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
 	return a.storage.Start(mode, complete)

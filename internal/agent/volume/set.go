@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"drainless/internal/agent/task"
-	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/virtio/blk"
 )
@@ -119,22 +118,14 @@ func (s *Set) ListSocketPaths() (paths []string) {
 func (s *Set) PermitStarts() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.setStartPermission(true)
-}
-
-// setStartPermission is called with mutex held.
-func (s *Set) setStartPermission(isPermitted bool) {
-	s.isStartPermitted = isPermitted
-	for _, v := range s.listVolumes() {
-		v.attachment.SetCurrentOwner(isPermitted)
-	}
+	s.isStartPermitted = true
 }
 
 // ForbidStarts refuses further starts, and reports whether any came before it.
 func (s *Set) ForbidStarts() (hasStarted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.setStartPermission(false)
+	s.isStartPermitted = false
 	return s.hasStarted
 }
 
@@ -146,30 +137,8 @@ func (s *Set) ForbidFirstStart(confirm func() bool) bool {
 	if s.hasStarted || !confirm() {
 		return false
 	}
-	s.setStartPermission(false)
+	s.isStartPermitted = false
 	return true
-}
-
-// HoldStoppedDisks fences the disks whose devices stay stopped, because a migration
-// is complete only once they are held. It must follow the guest's first step: an
-// earlier fence would rule out a rollback if the VMM then dies.
-func (s *Set) HoldStoppedDisks() {
-	if s.flash != nil {
-		_ = s.flash.Start() // It fails only if this host has lost the right to run the VM.
-	}
-	if !s.config.CanStayStopped || s.isHoldScheduled {
-		return
-	}
-	s.isHoldScheduled = true
-	for _, v := range s.listBlockVolumes() {
-		s.pollUntil(func() bool {
-			if !v.isHeld && !v.isDeviceRunning() {
-				testhook.MarkBranch("volume.hold_stopped_disk")
-				v.startHold()
-			}
-			return v.isHeld || v.isRemoved.Load()
-		})
-	}
 }
 
 // BlockIntakeUntilHeld is for a cold start, whose earlier boot may still run. A request

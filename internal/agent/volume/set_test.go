@@ -198,16 +198,24 @@ func TestHandoffCarriesTheRangeOfAPendingWrite(t *testing.T) {
 	require.Empty(t, destination.getStorage().GetPending())
 }
 
-func TestDisksHaveACurrentOwnerOnlyWhileStartsArePermitted(t *testing.T) {
-	f := newFixture(t, Config{})
-	attachment := f.attachments[1]
-	require.True(t, attachment.isCurrentOwner)
-	f.set.Suspend()
-	require.False(t, attachment.isCurrentOwner)
-	f.set.PermitStarts()
-	require.True(t, attachment.isCurrentOwner)
+func TestStoppedDiskHasASessionOnlyWhileStartsArePermitted(t *testing.T) {
+	f := newFixture(t, Config{CanStayStopped: true, OnHeld: func(uint64) {}})
+	v := f.set.listVolumes()[0]
+	require.NoError(t, f.startDevice())
+	f.attachments[0].config.OnFenced(testGrantNumber)
+	f.set.HoldStoppedDisks()
+	f.runFor(stoppedCheckInterval - time.Millisecond)
+	v.device.Suspend()
+	f.runFor(stoppedCheckInterval)
+	require.Nil(t, v.holdSession, "the stop may be the beginning of a pause")
+	f.runFor(time.Minute)
+	require.NotNil(t, v.holdSession)
 
-	_, err := Open(f.set.config, false)
-	require.NoError(t, err)
-	require.False(t, f.attachments[3].isCurrentOwner, "the agent of a released source has restarted")
+	f.set.Suspend()
+	f.runFor(time.Minute)
+	require.Nil(t, v.holdSession)
+	f.set.PermitStarts()
+	f.runFor(time.Minute)
+	require.NotNil(t, v.holdSession)
+	require.Len(t, f.getStorage().GetSessions(), 3)
 }

@@ -29,7 +29,6 @@ type Attachment interface {
 	Probe(done func(error))
 	HasQuorum() bool
 	IsRecoveryPending() bool
-	SetCurrentOwner(isCurrentOwner bool)
 	UpdateSegments(tokens [][]byte) error
 	ImportPreviousStates(states client.PreviousStates) error
 	ImportState(exported []byte) error
@@ -80,13 +79,14 @@ type volume struct {
 	// holdSession fences a disk whose device is stopped. It submits nothing and never
 	// calls EndReplay, so it settles nothing that the device has yet to replay.
 	holdSession vdisk.Session
+	// lacksSession is true from a holdIfStopped that finds no session until the next start.
+	lacksSession bool
 }
 
 func (v *volume) openResources(isIntakeBlocked bool) error {
 	err := v.attachStorage()
 	if err == nil {
 		v.set.mutex.Lock()
-		v.attachment.SetCurrentOwner(v.set.isStartPermitted)
 		v.set.mutex.Unlock()
 		err = v.serveDevice(isIntakeBlocked)
 	}
@@ -181,7 +181,7 @@ func (v *volume) startSession(mode vdisk.StartMode, complete vdisk.Completer) (v
 	if !v.set.isStartPermitted || v.isRemoved.Load() {
 		return nil, ErrStartForbidden
 	}
-	v.set.hasStarted = true
+	v.set.hasStarted, v.lacksSession = true, false
 	return v.attachment.Start(mode, complete)
 }
 
@@ -205,18 +205,6 @@ func (v *volume) isDeviceRunning() bool {
 	v.set.mutex.Lock()
 	defer v.set.mutex.Unlock()
 	return v.deviceSession != nil
-}
-
-// startHold fences the disk, unless it has a session or may not start.
-func (v *volume) startHold() {
-	v.set.mutex.Lock()
-	defer v.set.mutex.Unlock()
-	if v.deviceSession != nil || v.holdSession != nil {
-		return
-	}
-	if session, err := v.startSession(vdisk.StartReplay, func([]*vdisk.Request) {}); err == nil {
-		v.holdSession = session
-	}
 }
 
 func (v *volume) suspend() {

@@ -70,8 +70,6 @@ type Attachment struct {
 	// startErr is set once the attachment is closed, deposed or has resigned.
 	startErr error
 	isClosed bool
-	// isCurrentOwner is the argument of the latest SetCurrentOwner.
-	isCurrentOwner bool
 
 	retryDeadline, stallDeadline time.Duration
 	reportedStall                Stall
@@ -170,6 +168,7 @@ func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdis
 	a.startAcceptor(previous)
 	a.scheduleStallCheck(a.session.startTime)
 	a.scheduleOutageReport()
+	a.session.scheduleFenceRefresh(a.session.startTime)
 	for index := range a.segments {
 		a.queueControlToAll(&a.segments[index], a.session.getFenceKind(index))
 	}
@@ -323,6 +322,7 @@ func (a *Attachment) tick(now time.Duration) {
 		a.session.sendHedges(now)
 		a.session.sendIdleWatermarks(now)
 		a.session.reportOutages(now)
+		a.session.refreshFences(now)
 	}
 	a.checkStall(now)
 	a.unlockAndNotify(nil)

@@ -87,9 +87,6 @@ func (a *Attachment) appendControlRequest(batch []wire.Message, seg *segment, sl
 		}
 		if a.isIdleOwner() {
 			message.Epoch = a.state.getEpoch()
-			if a.isCurrentOwner {
-				message.Flags |= wire.FlagCurrentOwner
-			}
 		}
 	case (kind == wire.KindFence || kind == wire.KindCollect) && a.session != nil:
 		a.session.buildFenceRequest(&message, seg, slot)

@@ -41,14 +41,18 @@ type session struct {
 	watermarkDeadline time.Duration
 	// outageDeadline is that of the next reportOutages.
 	outageDeadline time.Duration
-	settlement     settlement
+	// refreshDeadline is that of the next refreshFences.
+	refreshDeadline time.Duration
+	settlement      settlement
 }
 
 // segmentSession is the state of one segment in one session.
 type segmentSession struct {
 	// reportedDownSlots has the members that were unreachable at the start, or at the latest reportDownSlots.
 	reportedDownSlots slotSet
-	seal              wire.Seal
+	// recentSlots has the members that have answered a read or a write since the latest refreshFences.
+	recentSlots slotSet
+	seal        wire.Seal
 	// recovery is nil once the segment has its seal.
 	recovery *recovery
 	// inherited has the seals that this session's recovery collected. Its fences
@@ -183,6 +187,7 @@ func (s *session) buildDataRequest(message *wire.Message, op *operation, slot in
 func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 	var op *operation
 	if reply.Kind.IsData() {
+		s.segments[seg.index].recentSlots.add(slot)
 		if op = s.operations.findUnfinished(reply.ID); op != nil && (op.segment != seg || op.kind != reply.Kind) {
 			return
 		}

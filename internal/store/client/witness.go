@@ -21,18 +21,6 @@ func (a *Attachment) isIdleOwner() bool {
 	return a.session == nil && a.startErr == nil && a.grant.Number != 0 && a.state.getEpoch().GrantNumber() == a.grant.Number
 }
 
-// SetCurrentOwner says whether this host alone may start the disk. Only then do the positions of an idle
-// owner verify a restarted replica: a released source lacks those of its destination. It is initially false.
-func (a *Attachment) SetCurrentOwner(isCurrentOwner bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.isCurrentOwner = isCurrentOwner; isCurrentOwner && a.isIdleOwner() {
-		for index := range a.segments {
-			a.queueControlToAll(&a.segments[index], wire.KindQuery)
-		}
-	}
-}
-
 // storeReplyPosition reports whether a reply may count: its position must be stored,
 // and not be of an earlier boot. A position of a later boot covers those of the
 // earlier boots, because that boot checked them before it answered.

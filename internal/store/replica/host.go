@@ -43,9 +43,6 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		s.noteOwnerRequest(request, grant)
 	}
 	if request.Kind == wire.KindQuery {
-		if !isUnproven {
-			s.verifyForQuery(request, grant)
-		}
 		h.addVote(request, s, wire.StatusOK, s.statePosition).Body = &wire.Body{State: s.getState()}
 		return
 	}

@@ -106,15 +106,6 @@ func (s *segment) verifyForRequest(request *wire.Message, grant *vdisk.Grant) bo
 	return s.isVerified()
 }
 
-// verifyForQuery takes the position of an owner whose device is stopped. If the learner
-// is on this node, the position may be that of the other incarnation.
-func (s *segment) verifyForQuery(request *wire.Message, grant *vdisk.Grant) {
-	isFromOwner := request.Flags&wire.FlagCurrentOwner != 0 && request.Epoch.GrantNumber() == grant.Number && request.Epoch >= s.state.Fence
-	if isFromOwner && s.isMember() && s.config.Learner.Node != s.node.config.Name && !s.isVerified() {
-		s.verifyOwnerPosition(request, grant)
-	}
-}
-
 func (s *segment) verifyOwnerPosition(request *wire.Message, grant *vdisk.Grant) {
 	switch {
 	case request.Flags&wire.FlagInexactPosition != 0:

@@ -179,13 +179,21 @@ func TestRequestsAreResentAfterAReconnect(t *testing.T) {
 
 func TestIdleOwnerSettlesItsWrites(t *testing.T) {
 	f := newFixture(t)
-	f.write(f.coldStart("a"), 0, 1)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
 	require.Positive(t, f.getUnsettledCount(0)+f.getUnsettledCount(1))
 	f.RunFor(quietPeriod)
 	require.NoError(t, checkConvergence(f.Cluster, f.disk))
 
 	f.RunFor(3 * replica.CompareDelay)
-	require.False(t, f.Step(), "an idle cluster still has events")
+	statistics := f.Nodes[0].Engine.GetStatistics()
+	packets := f.recordPackets(func(*storetest.Packet) bool { return true })
+	f.RunFor(4 * client.FenceRefreshInterval)
+	require.Len(t, *packets, 4*2*vdisk.ReplicaCount, "one fence and its reply per member and interval")
+	require.Equal(t, statistics, f.Nodes[0].Engine.GetStatistics(), "a repeated fence caused a commit")
+	o.session.Stop()
+	f.RunFor(client.FenceRefreshInterval)
+	require.False(t, f.Step(), "a cluster without a session still has events")
 }
 
 func TestWriteOnOneReplicaStaysUnsettledAboveItsPreviousData(t *testing.T) {

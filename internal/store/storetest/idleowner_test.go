@@ -1,15 +1,15 @@
 package storetest_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestOwnerWithAStoppedDeviceVerifiesARestartedReplica(t *testing.T) {
@@ -19,12 +19,14 @@ func TestOwnerWithAStoppedDeviceVerifiesARestartedReplica(t *testing.T) {
 		f.write(source, 0, 1)
 		f.RunFor(quietPeriod)
 		source.session.Stop()
-		source.attachment.SetCurrentOwner(!isReleasedAtRestart)
+		if !isReleasedAtRestart {
+			f.startHold(source)
+		}
 		f.Nodes[0].Crash()
 		f.Nodes[1].Crash()
 		f.Nodes[1].Start()
 		if f.RunFor(scriptTimeout); isReleasedAtRestart {
-			source.attachment.SetCurrentOwner(true)
+			f.startHold(source)
 		}
 		require.Equal(t, []value{1}, f.read(f.handOff(source, "b"), 0, 1))
 	}
@@ -39,7 +41,12 @@ func TestFormerOwnerVerifiesNoRolledBackReplica(t *testing.T) {
 			f.write(source, 0, 1)
 			destination := f.prepare("c")
 			f.transferState(source, destination)
-			if source.attachment.SetCurrentOwner(isDeposed); isDeposed {
+			if isDeposed {
+				// The source keeps presenting its positions, since no rejection reaches it.
+				f.startHold(source)
+				f.hold(func(packet *storetest.Packet) bool {
+					return packet.To == "a" && packet.Message.Status == wire.StatusFenced
+				})
 				f.start(destination)
 			}
 			f.RunFor(20 * time.Second)
@@ -55,7 +62,7 @@ func TestFormerOwnerVerifiesNoRolledBackReplica(t *testing.T) {
 			f.Nodes[0].RollBack(snapshot)
 			resumeReports()
 			f.Nodes[0].Start()
-			f.RunFor(5 * time.Second) // The query of the source must precede the next fence.
+			f.RunFor(5 * time.Second) // The request of the source must precede the next fence.
 
 			o, read := f.startAndRead(nil)
 			f.RunFor(scriptTimeout)
@@ -81,7 +88,8 @@ func TestOwnerWithAStoppedDeviceVerifiesAReplicaThatJoinedAfterTheStop(t *testin
 		f.write(o, 0, 1)
 		f.RunFor(quietPeriod)
 		o.session.Stop()
-		if o.attachment.SetCurrentOwner(true); isJoinedAfterStop {
+		if f.startHold(o); isJoinedAfterStop {
+			f.RunFor(quietPeriod)
 			replaceVoter()
 		}
 		f.RunFor(scriptTimeout)
@@ -94,9 +102,18 @@ func TestOwnerWithAStoppedDeviceVerifiesAReplicaThatJoinedAfterTheStop(t *testin
 		return f.RunUntil(scriptTimeout, func() bool { return f.finished[read] })
 	}
 	require.True(t, hasQuorumAfterRestart(false))
-	var violation error
-	if !hasQuorumAfterRestart(true) {
-		violation = errors.New("a read is pending although two intact voters run")
-	}
-	knownissue.ExpectFailure(t, "replica-joined-after-disk-stop-stays-unverified", violation)
+	require.True(t, hasQuorumAfterRestart(true), "a read is pending although two intact voters run")
 }
+
+func TestIdleSessionIsDeposedByALaterOwner(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.RunFor(quietPeriod)
+	f.coldStart("b")
+	f.RunFor(client.FenceRefreshInterval)
+	_, err := o.attachment.Start(vdisk.StartReplay, nil)
+	require.ErrorContains(t, err, "rejected epoch")
+}
+
+// startHold starts the session that an agent gives a disk whose device is stopped.
+func (f *fixture) startHold(o *owner) { f.startWithoutEndingReplay(o, vdisk.StartReplay) }

@@ -180,11 +180,8 @@ func TestVotersReportThePeerThatTheHostOfAStoppedDiskCannotReach(t *testing.T) {
 	f.write(o, 0, 1)
 	f.RunFor(quietPeriod)
 	o.session.Stop()
-	o.attachment.SetCurrentOwner(true)
+	f.startHold(o)
+	f.RunFor(quietPeriod)
 	f.Network.Cut("a", "store-2")
-	var violation error
-	if !f.RunUntil(scriptTimeout, func() bool { return f.hasHostOutage() || f.getReport(2).IsUnreachableFromHost }) {
-		violation = errors.New("no voter reports that the host has no link to store-2")
-	}
-	knownissue.ExpectFailure(t, "stopped-disk-host-cut-is-healthy", violation)
+	f.waitUntil(f.hasHostOutage)
 }

@@ -164,10 +164,6 @@ const (
 	FlagAllVoters = FlagMore
 )
 
-// FlagCurrentOwner marks a KindQuery from a host that has not released the disk, so that its Position is
-// exact. It shares the bit of FlagData, which every version accepts, and ignores in that message.
-const FlagCurrentOwner = FlagData
-
 // Position identifies the durable contents of a node's disk at one instant.
 // The zero Position is unknown.
 type Position struct {

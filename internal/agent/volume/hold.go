@@ -1,0 +1,37 @@
+package volume
+
+import (
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
+)
+
+// HoldStoppedDisks gives a session to each disk whose device stays stopped, from now on. A migration
+// is complete only once its disks are held, and only a session reports outages and verifies replicas.
+// It must follow the guest's first step: an earlier fence would rule out a rollback if the VMM then dies.
+func (s *Set) HoldStoppedDisks() {
+	if !s.config.CanStayStopped || s.isHoldScheduled {
+		return
+	}
+	s.isHoldScheduled = true
+	s.pollUntil(func() bool {
+		for _, v := range s.listVolumes() {
+			v.holdIfStopped()
+		}
+		return false
+	})
+}
+
+// holdIfStopped starts the session of a held disk only at the second check without one. A pause
+// stops the device just before it forbids starts, and a new epoch would discard the outcomes that it forwards.
+func (v *volume) holdIfStopped() {
+	v.set.mutex.Lock()
+	defer v.set.mutex.Unlock()
+	isDue := v.lacksSession || !v.isHeld
+	if v.lacksSession = v.set.isStartPermitted && v.deviceSession == nil && v.holdSession == nil; !v.lacksSession || !isDue {
+		return
+	}
+	testhook.MarkBranch("volume.hold_stopped_disk")
+	if session, err := v.startSession(vdisk.StartReplay, func([]*vdisk.Request) {}); err == nil {
+		v.holdSession = session
+	}
+}
