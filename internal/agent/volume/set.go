@@ -84,7 +84,11 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 	// The list is complete before the first volume can cause a callback.
 	var volumes []*volume
 	for index, spec := range config.Assignment.Spec.ListStoreDisks() {
-		volumes = append(volumes, &volume{set: s, slot: index, spec: spec, assignment: config.Assignment.Disks[index]})
+		slot := index
+		if spec == config.Assignment.Spec.UefiVariablesDisk {
+			slot = flashSlot
+		}
+		volumes = append(volumes, &volume{set: s, slot: slot, spec: spec, assignment: config.Assignment.Disks[index]})
 	}
 	s.volumes.Store(&volumes)
 	for _, v := range volumes {

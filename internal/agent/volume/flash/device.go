@@ -50,7 +50,8 @@ type Device struct {
 	image    []byte
 	isClosed bool
 	// bufferedBlock is the index of the image's block with unstored changes, or noBlock.
-	bufferedBlock int
+	bufferedBlock  int
+	writeStartTime time.Time
 	// lastWaitStartTime and lastWaitEndTime are those of the latest write that has waited for the store.
 	lastWaitStartTime, lastWaitEndTime time.Time
 	// session is nil while the device is stopped.
@@ -169,6 +170,7 @@ func (d *Device) WriteAt(data []byte, offset int64) (int, error) {
 			return len(data), nil
 		}
 	}
+	d.writeStartTime = time.Now()
 	for writtenBytes := 0; writtenBytes < len(data); {
 		blockOffset := int(offset) + writtenBytes
 		length := min(len(data)-writtenBytes, vdisk.BlockBytes-blockOffset%vdisk.BlockBytes)
@@ -220,18 +222,13 @@ func (d *Device) flushImage() error {
 
 // waitForFlush returns with a session that has compared the image with the disk.
 func (d *Device) waitForFlush() error {
-	var startTime time.Time
-	for ; !d.isClosed; d.changed.Wait() {
+	for !d.isClosed {
 		// A host that may not use the disk waits for Start or Close.
 		if d.startSession() == nil && !d.session.isFlushing {
-			if !startTime.IsZero() {
-				d.lastWaitStartTime, d.lastWaitEndTime = startTime, time.Now()
-			}
 			return nil
 		}
-		if startTime.IsZero() {
-			startTime = time.Now()
-		}
+		d.changed.Wait()
+		d.lastWaitStartTime, d.lastWaitEndTime = d.writeStartTime, time.Now()
 	}
 	return errClosed
 }
