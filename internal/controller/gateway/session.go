@@ -42,11 +42,12 @@ type mirror[Message, Command any] interface {
 }
 
 type session[Message, Command any] struct {
-	gateway *Gateway
-	id      uint64
-	node    string
-	role    pki.Role
-	stamp   int64
+	gateway     *Gateway
+	id          uint64
+	node        string
+	role        pki.Role
+	certificate pki.CertificateID
+	stamp       int64
 	// expectsPosition is false for a node of an earlier release, which would take the position for a command.
 	expectsPosition bool
 	// position is what the node remembers of the records.
@@ -79,6 +80,7 @@ func serveNode[Message, Command any](g *Gateway, role pki.Role, stream grpc.Bidi
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	s := &session[Message, Command]{gateway: g, node: identity.Name, role: role, stamp: nodelink.GetStamp(ctx), stream: stream, cancel: cancel, mirror: state}
+	s.certificate = transport.GetPeerCertificate(ctx)
 	s.expectsPosition = s.position.NoteStream(ctx)
 	g.config.NodePositions.NotePosition(s.position.GetPosition())
 	g.mutex.Lock()
@@ -158,8 +160,7 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	if hello != nil {
 		s.helloCount++
 		hello.Session, hello.Node, hello.Stamp, hello.HelloNumber = s.id, s.node, s.stamp, s.helloCount
-		certificate := transport.GetPeerCertificate(s.stream.Context())
-		hello.CertificateSerialNumber, hello.CertificateNotBeforeUnix = certificate.SerialNumber, certificate.NotBeforeUnix
+		hello.CertificateSerialNumber, hello.CertificateNotBeforeUnix = s.certificate.SerialNumber, s.certificate.NotBeforeUnix
 		hello.HasPosition = s.hasPosition(link)
 		link.send(hello)
 	}
