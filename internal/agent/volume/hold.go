@@ -9,12 +9,15 @@ import (
 // is complete only once its disks are held, and only a session reports outages and verifies replicas.
 // It must follow the guest's first step: an earlier fence would rule out a rollback if the VMM then dies.
 func (s *Set) HoldStoppedDisks() {
+	if s.flash != nil {
+		_ = s.flash.Start() // It fails only if this host has lost the right to run the VM.
+	}
 	if !s.config.CanStayStopped || s.isHoldScheduled {
 		return
 	}
 	s.isHoldScheduled = true
 	s.pollUntil(func() bool {
-		for _, v := range s.listVolumes() {
+		for _, v := range s.listBlockVolumes() {
 			v.holdIfStopped()
 		}
 		return false

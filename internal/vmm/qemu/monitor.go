@@ -75,8 +75,8 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 		}
 		_ = guest.Close()
 	}
-	if ended := (&instance{directory: config.Directory}); errors.Is(err, vmm.ErrNotRunning) && ended.startWatchingVariables(config) == nil {
-		_ = ended.variables.Close() // It reports what the guest has written while no agent ran.
+	if ended := (&instance{directory: config.Directory}); ended.startWatchingVariables(config) == nil {
+		_ = ended.variables.Close() // It reports what the guest has written while no agent ran, also if a stop has cancelled ctx.
 	}
 	if errors.Is(err, vmm.ErrNotRunning) && proveNeverRan(config.Directory) {
 		err = vmm.ErrNeverRan
