@@ -219,3 +219,17 @@ func TestStoppedDiskHasASessionOnlyWhileStartsArePermitted(t *testing.T) {
 	require.NotNil(t, v.holdSession)
 	require.Len(t, f.getStorage().GetSessions(), 3)
 }
+
+func TestReplayThatLacksSpaceIsRepeatedAfterARecovery(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.publishRead()
+	require.NoError(t, f.startDevice())
+	f.attachments[0].config.OnStall(client.Stall{Reason: client.StallNoSpace, NeedsRecovery: true})
+	f.runFor(0)
+	require.Equal(t, vdisk.StartRecovery, f.getStorage().GetSessions()[1].Mode)
+	require.Error(t, f.set.CheckStopped())
+	f.getStorage().CompleteAll()
+	completed, err := f.guest.Reap()
+	require.NoError(t, err)
+	require.Len(t, completed, 1)
+}

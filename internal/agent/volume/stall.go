@@ -3,6 +3,7 @@ package volume
 import (
 	"fmt"
 
+	"drainless/internal/platform/testhook"
 	"drainless/internal/store/client"
 )
 
@@ -30,6 +31,12 @@ func (v *volume) reportStall() {
 		config.Logger.Info("the disk is no longer stalled", "disk", v.spec.Name)
 	default:
 		config.Logger.Warn("the disk is stalled", "disk", v.spec.Name, "reason", string(v.stall.Reason), "detail", v.stall.Detail)
+	}
+	if v.stall.NeedsRecovery && v.device != nil {
+		testhook.MarkBranch("volume.recover_for_space")
+		if err := v.device.RestartWithRecovery(); err != nil {
+			config.Logger.Warn("cannot start the recovery of a replay that lacks space", "disk", v.spec.Name, "error", err)
+		}
 	}
 	if v.isStalled() && v.onStall != nil {
 		v.set.postCallback(v.onStall)

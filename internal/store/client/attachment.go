@@ -36,6 +36,7 @@ type Config struct {
 	// OnSegment fires for each newer configuration that a replica reports.
 	OnSegment func(token []byte)
 	// OnStall fires when the reason why the disk waits changes, and with the zero Stall when the wait ends.
+	// It repeats a Stall with NeedsRecovery.
 	OnStall func(Stall)
 }
 

@@ -27,9 +27,9 @@ func (r *recovery) selectQuorum(seg *segment) slotSet {
 func (r *recovery) findSlotsWithSpace(sources slotSet) (slots slotSet) {
 	ranges := r.mergeRanges(sources)
 	for slot := range r.collected.iterate {
-		spaceBlockCount := uint64(r.replies[slot].spaceBlockCount)
-		if spaceBlockCount == 0 || countBlocks(ranges) < spaceBlockCount ||
-			countBlocks(subtractRanges(ranges, r.mergeRanges(1<<slot))) <= wire.RecoveryAllowanceBlockCount {
+		// A rewrite of data that the member has takes no space.
+		addedBlockCount := countBlocks(subtractRanges(ranges, r.mergeRanges(1<<slot)))
+		if addedBlockCount < uint64(r.replies[slot].spaceBlockCount) || addedBlockCount <= wire.RecoveryAllowanceBlockCount {
 			slots.add(slot)
 		}
 	}

@@ -37,6 +37,9 @@ type Stall struct {
 	Reason StallReason
 	// Detail names the segment, and the state of each node that it waits for.
 	Detail string
+	// NeedsRecovery is true if a replay lacks space. Its writes free none until all of
+	// them are stored, so the owner must repeat them after a vdisk.StartRecovery.
+	NeedsRecovery bool
 }
 
 func (s Stall) String() string {
@@ -117,7 +120,7 @@ func (a *Attachment) findOldestWait() wait {
 func (a *Attachment) explainWait(oldest wait, now time.Duration) Stall {
 	if now-oldest.startTime < stallThreshold {
 		if s := a.session; s != nil && s.unsealedCount > 0 && now-s.startTime >= stallThreshold {
-			return Stall{StallRecovery, "rewriting the unsettled writes of the previous owner"}
+			return Stall{Reason: StallRecovery, Detail: "rewriting the unsettled writes of the previous owner"}
 		}
 		return Stall{}
 	}
@@ -139,12 +142,12 @@ func (a *Attachment) explainWait(oldest wait, now time.Duration) Stall {
 		slotsByReason[reason] |= 1 << slot
 		details = append(details, fmt.Sprintf("%s (%s)", m.lane.peer.node, detail))
 	}
-	stall := Stall{StallNoQuorum, fmt.Sprintf("segment %d waits for %s", seg.index, strings.Join(details, ", "))}
+	stall := Stall{Reason: StallNoQuorum, Detail: fmt.Sprintf("segment %d waits for %s", seg.index, strings.Join(details, ", "))}
 	switch usable := seg.dataSlots&oldest.answered | slotsByReason[StallSlow]; {
 	case slotsByReason[StallSlow] != 0 && seg.isQuorum(usable):
 		stall.Reason = StallSlow
 	case slotsByReason[StallNoSpace] != 0 && seg.isQuorum(usable|slotsByReason[StallNoSpace]):
-		stall.Reason = StallNoSpace
+		stall.Reason, stall.NeedsRecovery = StallNoSpace, a.session != nil && a.session.isReplaying()
 	case !seg.isQuorum(seg.dataSlots &^ slotsByReason[StallDenied]):
 		stall.Reason = StallDenied
 	}
@@ -166,7 +169,7 @@ func (a *Attachment) checkStall(now time.Duration) {
 	}
 	a.stallDeadline = noDeadline
 	oldest := a.findOldestWait()
-	if stall := a.explainWait(oldest, now); stall != a.reportedStall {
+	if stall := a.explainWait(oldest, now); stall != a.reportedStall || stall.NeedsRecovery {
 		a.reportedStall = stall
 		queueCallback(a, a.config.OnStall, stall)
 	}

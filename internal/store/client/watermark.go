@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"drainless/internal/rpc/vdisk"
@@ -20,6 +21,11 @@ func (s *session) advanceWatermark(state *segmentSession) {
 	}
 	state.watermark, state.watermarkSent = watermark, 0
 	s.attachment.armDeadline(&s.watermarkDeadline, watermarkDelay)
+}
+
+// isReplaying reports whether a replay holds back the first watermark of a segment. That never happens after a recovery.
+func (s *session) isReplaying() bool {
+	return s.unsealedCount == 0 && slices.ContainsFunc(s.segments, func(state segmentSession) bool { return state.watermark.Epoch == 0 })
 }
 
 // sendIdleWatermarks sends the watermarks that no request has carried.

@@ -181,8 +181,8 @@ func (e *Engine) movePages() error {
 	return nil
 }
 
-// relocatePage points the entry of a page of the victim at the destination's next
-// page, and appends the record of that. The entry may have died during the copy.
+// relocatePage points the entries of a page of the victim at the destination's next
+// page, and appends the record of that. They may have died during the copy.
 func (e *Engine) relocatePage(records []byte, page uint32) []byte {
 	progress := &e.compaction
 	owner := progress.victim.owners[page]
@@ -191,13 +191,17 @@ func (e *Engine) relocatePage(records []byte, page uint32) []byte {
 	}
 	s, block := e.index.resolveOwner(owner)
 	from, to := e.files.getLocation(progress.victim, page), e.files.getLocation(progress.destination, progress.destinationPage)
-	stored := e.index.findPageEntry(s, block, from)
-	if stored == nil || s.isDeleted {
+	if s.isDeleted {
 		return records
 	}
-	stored.location = to
-	e.files.releasePage(from)
+	entryCount := e.index.moveEntries(s, block, from, to)
+	if entryCount == 0 {
+		return records
+	}
 	e.files.claimPage(progress.destination, progress.destinationPage, owner)
+	for range entryCount - 1 {
+		e.files.sharePage(to)
+	}
 	return appendMoveRecord(records, s.key, block, from, to)
 }
 

@@ -50,6 +50,8 @@ type fileTable struct {
 	livePageCount int
 	// segmentPageCounts divides livePageCount by segment handle.
 	segmentPageCounts []int
+	// extraReferenceCounts has, for each shared page, the number of its versions beyond the first.
+	extraReferenceCounts map[location]int
 	// isFull is set while files cannot be created.
 	isFull bool
 }
@@ -87,6 +89,9 @@ func (t *fileTable) claimPage(file *logFile, page uint32, owner pageOwner) {
 }
 
 func (t *fileTable) releasePage(l location) {
+	if t.dropExtraReference(l) {
+		return
+	}
 	file, page := t.resolveLocation(l)
 	t.segmentPageCounts[file.owners[page]/MaxBlockCount]--
 	file.owners[page] = 0

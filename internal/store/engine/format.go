@@ -15,8 +15,8 @@ import (
 // The layout of the files is described in docs/internals/engine.md. All integers are
 // little-endian.
 const (
-	// FormatVersion is the version of the log files.
-	FormatVersion = 3
+	// FormatVersion is the version of the log files. From version 4 on, the versions of a block may share a page.
+	FormatVersion = 4
 	// minFormatVersion is read too. Its batches lack batchFlagFirst and batchFlagMetadataParity.
 	minFormatVersion = 2
 	pageBytes        = vdisk.BlockBytes

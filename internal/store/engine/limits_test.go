@@ -55,7 +55,7 @@ func TestOverwritesAndRecoveryContinueAfterAllocationStops(t *testing.T) {
 	for l.tryWrite(backlogCount, PurposeGuest) == nil {
 		backlogCount++
 	}
-	require.InDelta(t, maxBacklogCount, backlogCount, 20)
+	require.InDelta(t, l.GetStatistics().CapacityBytes*(backlogLimitPercent-AllocationLimitPercent)/100/(3*pageBytes), backlogCount, 20)
 	for block := range backlogCount {
 		require.NoError(t, l.tryWrite(block, PurposeRecovery))
 	}

@@ -74,8 +74,7 @@ func (e *Engine) moveToLost(file *logFile, firstPage uint32) {
 		if e.reserveSpace(0, len(record), e.getMetadataReserve()) != nil {
 			return
 		}
-		e.index.findPageEntry(s, block, from).location = lostLocation
-		e.files.releasePage(from)
+		e.index.moveEntries(s, block, from, lostLocation)
 		e.appendRecords(record)
 	}
 }

@@ -171,9 +171,9 @@ func (x *index) applyRecord(d *decoder) error {
 		x.deleteSegment(s)
 	case recordMove:
 		// The entry is absent if a later image in the same checkpoint supplies it.
-		stored, to := x.findPageEntry(s, d.readUint64(), location(d.readUint32())), location(d.readUint32())
-		if stored != nil && to != zeroLocation {
-			stored.location = to
+		block, from, to := d.readUint64(), location(d.readUint32()), location(d.readUint32())
+		if to != zeroLocation {
+			x.moveEntries(s, block, from, to)
 		}
 	case recordSegmentImage:
 		x.replayed.recordImage(s, 0)

@@ -316,6 +316,10 @@ func (e *Engine) claimRecoveredPage(s *segment, block uint64, l location) bool {
 	if file != nil && !file.isInUse {
 		e.files.markInUse(file)
 	}
+	if file != nil && file.owners != nil && file.owners[page] == s.getOwner(block) {
+		e.files.sharePage(e.files.getLocation(file, page))
+		return true
+	}
 	if file == nil || page >= file.durablePageCount || file.owners[page] != 0 {
 		return false
 	}

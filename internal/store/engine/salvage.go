@@ -112,16 +112,19 @@ type pageReference struct {
 // resolveConflicts drops the versions whose page has been reused, because the
 // record that freed or moved it is lost. Of two claims, the checksum decides.
 func (e *Engine) resolveConflicts(reader *logReader, conflicts []pageReference, endCommit uint64) {
-	for _, loser := range conflicts {
-		file, page := e.files.resolveLocation(loser.location)
-		checksum := e.index.findPageEntry(loser.segment, loser.block, loser.location).checksum
-		if file != nil && file.owners[page] != 0 && ComputeChecksum(reader.loadPages(file, page, 1)) == checksum {
-			owner := file.owners[page]
-			e.files.releasePage(loser.location)
-			e.files.claimPage(file, page, loser.segment.getOwner(loser.block))
-			loser.segment, loser.block = e.index.resolveOwner(owner)
+	for _, claim := range conflicts {
+		file, page := e.files.resolveLocation(claim.location)
+		checksum := e.index.findPageEntry(claim.segment, claim.block, claim.location).checksum
+		if file == nil || file.owners[page] == 0 || ComputeChecksum(reader.loadPages(file, page, 1)) != checksum {
+			e.index.dropPageEntry(claim)
+			continue
 		}
-		e.index.dropPageEntry(loser)
+		for file.owners[page] != 0 && file.owners[page] != claim.segment.getOwner(claim.block) {
+			s, block := e.index.resolveOwner(file.owners[page])
+			e.files.releasePage(claim.location)
+			e.index.dropPageEntry(pageReference{s, block, claim.location})
+		}
+		e.claimRecoveredPage(claim.segment, claim.block, claim.location)
 	}
 	if len(conflicts) > 0 && e.damage.LostCommitCount == 0 {
 		e.recordLoss(endCommit-1, 1)

@@ -17,8 +17,8 @@ const (
 	// RepairLimitPercent applies to blocks that repair adds. It is higher, so that a
 	// replica can catch up with peers of its size. The controller stops moves earlier.
 	RepairLimitPercent = 92
-	// backlogLimitPercent applies to the overwrites of a segment whose watermark does
-	// not advance, which free nothing. One refused write of the disk has that effect.
+	// backlogLimitPercent applies to a guest's unsettled writes, which free nothing,
+	// together with the reserve for their recovery.
 	backlogLimitPercent = 93
 	// discardLimitPercent applies to the writes that keep a discard from settling and add
 	// more than it frees, and to the growth of the index by zero ranges.
@@ -31,9 +31,9 @@ const (
 	// RecoveryAllowanceBlockCount lets a node that is full for another reason recover a disk.
 	RecoveryAllowanceBlockCount = 256
 
-	// maxBacklogCount is the number of earlier unsettled versions from which
-	// backlogLimitPercent applies to a write.
-	maxBacklogCount = 256
+	// exemptWriteCount is the number of writes above a segment's watermark that need no recovery
+	// reserve, and may overwrite at any usage. They let the watermark advance, which frees space.
+	exemptWriteCount = 4
 	// checkpointCopyCount is the current checkpoint and the two of the data reserve.
 	checkpointCopyCount = 3
 )
@@ -41,6 +41,7 @@ const (
 var (
 	errRepairLimit     = fmt.Errorf("%w: repair adds no blocks above %d%% of the capacity", ErrFull, RepairLimitPercent)
 	errRecoveryLimit   = fmt.Errorf("%w: a recovery adds no blocks above %d%% of the capacity", ErrFull, recoveryLimitPercent)
+	errBacklogLimit    = fmt.Errorf("%w: unsettled writes and the reserve for their recovery stay below %d%% of the capacity", ErrFull, backlogLimitPercent)
 	errAllocationLimit = fmt.Errorf("%w: a disk gets no new blocks above %d%% of the capacity", ErrFull, AllocationLimitPercent)
 )
 
@@ -116,27 +117,49 @@ func (a recoveryAllowance) getUsedCount(epoch vdisk.Epoch) int {
 	return a.usedCount
 }
 
+// hasRecoveryReserve reports whether write fits below limitPercent with two more pages for each unsettled
+// block of the node. A recovery or a catch-up adds the unsettled blocks of the other two members.
+func (e *Engine) hasRecoveryReserve(write *Write, limitPercent uint64) bool {
+	unsettledBytes := e.index.nodes.usedCount*pageBytes + len(write.Data)
+	return e.isWithinLimit(len(write.Data)+(vdisk.ReplicaCount-1)*unsettledBytes, limitPercent)
+}
+
+// isExempt reports whether version is at most exemptWriteCount writes above the watermark.
+func (s *segment) isExempt(version vdisk.Version) bool {
+	if version.Epoch > s.watermark.Epoch {
+		return version.Sequence <= exemptWriteCount
+	}
+	return version.Epoch < s.watermark.Epoch || version.Sequence <= s.watermark.Sequence+exemptWriteCount
+}
+
 // checkDataLimit returns an error that wraps ErrFull if a write with data must wait.
 func (e *Engine) checkDataLimit(s *segment, write *Write) error {
-	if write.Purpose == PurposeRecovery || e.isWithinLimit(len(write.Data), AllocationLimitPercent) {
+	if write.Purpose == PurposeRecovery || e.hasRecoveryReserve(write, AllocationLimitPercent) {
 		return nil
 	}
 	isOverwrite := e.index.countNewBlocks(s, write.getExtent()) == 0
+	needsReserve := write.Purpose == PurposeGuest && !s.isExempt(write.Version)
 	limitPercent, limitError := uint64(AllocationLimitPercent), errAllocationLimit
 	switch zeros := s.unsettled.zeros; {
-	case isOverwrite && (write.Purpose == PurposeRepair || e.index.countBacklog(s, write.Version) < maxBacklogCount):
+	case isOverwrite && !needsReserve:
 		return nil
 	case write.Purpose == PurposeRepair:
 		limitPercent, limitError = RepairLimitPercent, errRepairLimit
 	case len(zeros) > 0 && write.Version.Less(zeros[len(zeros)-1].Version):
 		limitPercent = discardLimitPercent
 	case isOverwrite:
-		limitPercent = backlogLimitPercent
+		limitPercent, limitError = backlogLimitPercent, errBacklogLimit
 	}
-	if !e.isWithinLimit(len(write.Data), limitPercent) && !e.index.isOffsetByDiscards(s, write) {
-		return limitError
+	if e.isWithinLimit(len(write.Data), limitPercent) {
+		if !needsReserve || e.hasRecoveryReserve(write, max(limitPercent, backlogLimitPercent)) {
+			return nil
+		}
+		limitError = errBacklogLimit
 	}
-	return nil
+	if e.index.isOffsetByDiscards(s, write) {
+		return nil
+	}
+	return limitError
 }
 
 // checkZeroLimit refuses only a zero range that frees nothing, because the checkpoints of the

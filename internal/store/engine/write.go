@@ -3,6 +3,8 @@ package engine
 import (
 	"fmt"
 	"sync"
+
+	"drainless/internal/rpc/vdisk"
 )
 
 // Write stores an unsettled version; one at or below the segment's watermark is
@@ -33,10 +35,14 @@ var pageCopierPool = sync.Pool{New: func() any { return &pageCopier{} }}
 // storeWrites verifies the data before it takes the mutex, and copies it after
 // releasing it.
 func (e *Engine) storeWrites(key SegmentKey, writes []Write, isSettled bool) (position Position, storedCount int, err error) {
+	equalVersions := map[int][]vdisk.Version{}
 	for index := range writes {
 		if err = writes[index].validate(); err != nil {
 			writes = writes[:index]
 			break
+		}
+		if versions := e.findEqualVersions(key, &writes[index]); versions != nil {
+			equalVersions[index] = versions
 		}
 	}
 	copier := pageCopierPool.Get().(*pageCopier)
@@ -46,7 +52,7 @@ func (e *Engine) storeWrites(key SegmentKey, writes []Write, isSettled bool) (po
 	defer e.mutex.Unlock()
 	defer e.publishWriteLoad()
 	for index := range writes {
-		if err := e.storeWrite(key, &writes[index], isSettled, copier); err != nil {
+		if err := e.storeWrite(key, &writes[index], isSettled, equalVersions[index], copier); err != nil {
 			e.space.countRefusal(writes[index].Purpose, err)
 			return position, index, err
 		}
@@ -55,7 +61,7 @@ func (e *Engine) storeWrites(key SegmentKey, writes []Write, isSettled bool) (po
 	return position, len(writes), err
 }
 
-func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier *pageCopier) error {
+func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, equalVersions []vdisk.Version, copier *pageCopier) error {
 	extent := write.getExtent()
 	record := appendExtentRecord(e.record[:0], key, extent, isSettled)
 	if extent.IsZero {
@@ -83,18 +89,8 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 	if err != nil {
 		return err
 	}
-	recordBytes := len(record) + len(write.Checksums)*blockReferenceBytes
-	err = e.reserveSpace(len(write.Checksums), recordBytes, e.getDataReserve())
-	if err != nil && write.Purpose == PurposeRecovery {
-		// Dead pages that compaction leaves can exhaust the files below the limits, and no
-		// guest can discard before its disk has recovered. A quarter of a file remains for that.
-		err = e.reserveSpace(len(write.Checksums), recordBytes+int(e.files.getFileBytes()/4), e.getDiscardReserve())
-	}
-	if err != nil && e.index.isOffsetByDiscards(e.getSegment(key), write) {
-		// Half a file remains for the watermark that frees the blocks.
-		err = e.reserveSpace(len(write.Checksums), recordBytes+int(e.files.getFileBytes()/2), e.getMetadataReserve())
-	}
-	if err != nil {
+	sharedPages, sharedCount := e.index.locateSharedPages(e.getSegment(key), write.FirstBlock, equalVersions)
+	if err := e.reserveDataSpace(key, write, len(write.Checksums)-sharedCount, len(record)+len(write.Checksums)*blockReferenceBytes); err != nil {
 		return err
 	}
 	s := e.index.ensureSegment(key)
@@ -103,7 +99,13 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 	}
 	for i, checksum := range write.Checksums {
 		block := write.FirstBlock + uint64(i)
-		stored := entry{write.Version, checksum, e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block), copier)}
+		stored := entry{version: write.Version, checksum: checksum}
+		if sharedCount > 0 && sharedPages[i].hasPage() {
+			stored.location = sharedPages[i]
+			e.files.sharePage(stored.location)
+		} else {
+			stored.location = e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block), copier)
+		}
 		record = appendBlockReference(record, stored)
 		e.index.putBlock(s, block, stored, isSettled)
 	}
@@ -111,6 +113,20 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, copier
 	e.appliedPosition++
 	s.lastPosition = e.appliedPosition
 	return nil
+}
+
+func (e *Engine) reserveDataSpace(key SegmentKey, write *Write, pageCount, recordBytes int) error {
+	err := e.reserveSpace(pageCount, recordBytes, e.getDataReserve())
+	if err != nil && write.Purpose == PurposeRecovery {
+		// Dead pages that compaction leaves can exhaust the files below the limits, and no
+		// guest can discard before its disk has recovered. A quarter of a file remains for that.
+		err = e.reserveSpace(pageCount, recordBytes+int(e.files.getFileBytes()/4), e.getDiscardReserve())
+	}
+	if err != nil && e.index.isOffsetByDiscards(e.getSegment(key), write) {
+		// Half a file remains for the watermark that frees the blocks.
+		err = e.reserveSpace(pageCount, recordBytes+int(e.files.getFileBytes()/2), e.getMetadataReserve())
+	}
+	return err
 }
 
 func (w *Write) getExtent() Extent {

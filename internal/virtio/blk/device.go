@@ -17,7 +17,7 @@ import (
 	"drainless/internal/virtio/inflight"
 )
 
-// Device is one disk of one VM. It is safe for concurrent use. It holds no lock
+// Device is one disk of one VM. It is safe for concurrent use. It does not hold mutex
 // while it calls Storage, Session, OnFailure or a done function.
 type Device struct {
 	config Config
@@ -26,6 +26,8 @@ type Device struct {
 	hasRingInROM atomic.Bool
 	hasHandshake atomic.Bool
 
+	// restartMutex keeps a stop out of RestartWithRecovery. It precedes mutex.
+	restartMutex sync.Mutex
 	// mutex guards the fields below, the current run, and all access to guest memory.
 	mutex sync.Mutex
 	log   *inflight.Log
@@ -117,6 +119,8 @@ func (d *Device) Suspend() {
 // closeGateAndLock stops the device and returns with mutex held. The gate
 // closes first, which makes the current holder of mutex abandon its work.
 func (d *Device) closeGateAndLock() {
+	d.restartMutex.Lock()
+	defer d.restartMutex.Unlock()
 	if r := d.current.Load(); r != nil {
 		r.isClosed.Store(true)
 	}

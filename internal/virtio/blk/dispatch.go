@@ -25,8 +25,6 @@ type dispatcher struct {
 	// unsubmittedReplayCount counts the replayed writes that EndReplay waits for.
 	unsubmittedReplayCount int
 	hasEndedReplay         bool
-	// writeBytesDuringReplay is the size of the writes taken while unsubmittedReplayCount was above zero.
-	writeBytesDuringReplay uint64
 
 	// The holder of the role uses these without Device.mutex.
 	batch      []*request

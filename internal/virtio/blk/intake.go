@@ -23,10 +23,6 @@ const (
 	backlogTurnCount = 32
 )
 
-// maxWriteBytesDuringReplay bounds the new writes that pass an unsubmitted replayed write.
-// Before EndReplay, an overwrite frees nothing on the store nodes.
-const maxWriteBytesDuringReplay = 64 << 20
-
 // SetIntakeBlocked keeps new requests in their rings, or takes those that have waited.
 func (d *Device) SetIntakeBlocked(isBlocked bool) {
 	d.mutex.Lock()
@@ -118,9 +114,6 @@ func (r *run) admitReplays() {
 }
 
 func (r *run) canTakeRequest() bool {
-	if r.unsubmittedReplayCount > 0 && r.writeBytesDuringReplay >= maxWriteBytesDuringReplay {
-		return false
-	}
 	return !r.device.isIntakeBlocked && r.pendingCount < maxPendingCount && r.segmentCount < maxPendingSegmentCount
 }
 
@@ -166,9 +159,6 @@ func (r *run) takeRequests(q *queue, maxCount int) {
 		q.ring.ConsumeHead()
 		r.nextCounter++
 		r.pendingCount++
-		if r.unsubmittedReplayCount > 0 {
-			r.writeBytesDuringReplay += req.getStoredBytes()
-		}
 		r.admitRequest(req)
 		req.nameRequest(r.nextCounter - 1)
 	}

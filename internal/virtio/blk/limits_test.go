@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/blk/blktest"
 	"drainless/internal/virtio/virtioblk"
@@ -138,54 +139,30 @@ func TestRepeatedFailuresAreReportedAtPowersOfTwo(t *testing.T) {
 	require.ErrorContains(t, f.failures[14], "failure 1024: queue 0 is malformed")
 }
 
-func TestWritesThatPassAWaitingReplayAreBounded(t *testing.T) {
-	const writeBytes, limitBytes = 1 << 20, 64 << 20
+func TestRestartWithRecoveryRepeatsAWaitingReplayAndLaterWritesInOrder(t *testing.T) {
 	for _, readError := range []error{nil, errors.New("data loss")} {
-		f := newStoppedFixture(t, blktest.GuestConfig{QueueCount: 1, QueueSize: 2, MaxDataBytes: writeBytes})
-		f.startDevice()
+		f := newFixture(t)
 		partial := f.submitWrite(0, 0, sectorBytes, 1)
 		f.migrateGuest()
-		partialRead := f.getOperations()[0]
-		for range limitBytes / writeBytes {
-			overwrite := f.submitWrite(0, writeBytes, writeBytes, 2)
-			f.storage.Complete(f.getOperations()[1:]...)
-			f.requireCompleted(overwrite)
-		}
-		last := f.submitWrite(0, writeBytes, writeBytes, 3)
-		require.Equal(t, 1, f.device.GetPendingCount())
+		refused, accepted := f.submitWrite(0, blockBytes, blockBytes, 2), f.submitWrite(0, blockBytes, blockBytes, 3)
+		f.storage.Complete(f.getOperations()[2])
+		previous := f.getSession()
+		require.NoError(t, f.device.RestartWithRecovery())
+		require.True(t, previous.IsStopped())
+		require.Equal(t, vdisk.StartRecovery, f.getSession().Mode)
 		if readError != nil {
-			f.storage.Fail(partialRead, readError)
+			f.storage.Fail(f.getOperations()[0], readError)
 		}
+		f.storage.Complete(f.getOperations()[0])
 		f.storage.CompleteAll()
-		f.requireCompleted(partial, last)
+		completed, err := f.guest.Reap()
+		require.NoError(t, err)
+		require.ElementsMatch(t, []*blktest.Request{partial, refused, accepted}, completed)
+		require.Equal(t, fillBytes(blockBytes, 3), f.storage.ReadBytes(blockBytes, blockBytes))
 		require.True(t, f.getSession().IsReplayEnded())
-	}
-}
 
-func TestPartialZeroesThatPassAWaitingReplayAreBounded(t *testing.T) {
-	const writeBytes, limitBytes = 1 << 20, 64 << 20
-	for _, requestType := range []virtioblk.RequestType{virtioblk.TypeWriteZeroes, virtioblk.TypeDiscard} {
-		f := newStoppedFixture(t, blktest.GuestConfig{QueueCount: 1, QueueSize: 2, MaxDataBytes: writeBytes})
-		f.startDevice()
-		partial := f.submitWrite(0, 0, sectorBytes, 1)
-		f.migrateGuest()
-		completeRequest := func(request *blktest.Request) {
-			for len(f.getOperations()) > 1 {
-				f.storage.Complete(f.getOperations()[1:]...)
-			}
-			f.requireCompleted(request)
-		}
-		for range limitBytes/writeBytes - 1 {
-			completeRequest(f.submitWrite(0, writeBytes, writeBytes, 2))
-		}
-		for range writeBytes / (2 * blockBytes) {
-			// The aligned range stores no data block, and the unaligned one stores two.
-			completeRequest(f.submitRequest(blktest.NewZero(0, requestType, writeBytes, 4*blockBytes, 0)))
-			completeRequest(f.submitRequest(blktest.NewZero(0, requestType, writeBytes+sectorBytes, 4*blockBytes, 0)))
-		}
-		last := f.submitRequest(blktest.NewZero(0, requestType, writeBytes, sectorBytes, 0))
-		require.Equal(t, 1, f.device.GetPendingCount())
-		f.storage.CompleteAll()
-		f.requireCompleted(partial, last)
+		f.device.Suspend()
+		require.NoError(t, f.device.RestartWithRecovery())
+		require.True(t, f.getSession().IsStopped(), "a stopped device has started a session")
 	}
 }

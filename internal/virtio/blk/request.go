@@ -139,19 +139,6 @@ func (req *request) advanceWindow() {
 	req.windowFirst += req.windowBlockCount
 }
 
-// getStoredBytes returns an upper bound of the data that the request adds to a replica.
-// A zero range has data only in its partial first and last blocks.
-func (req *request) getStoredBytes() uint64 {
-	first, end := req.getBlocks()
-	switch {
-	case req.operation == vdisk.OperationWrite:
-		return (end - first) * vdisk.BlockBytes
-	case req.isPartialWrite():
-		return min(end-first, 2) * vdisk.BlockBytes
-	}
-	return 0
-}
-
 // getChargedBytes returns the request's share of Config.MaxDispatchedBytes.
 func (req *request) getChargedBytes() uint64 {
 	first, end := req.getBlocks()
