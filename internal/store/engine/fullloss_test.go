@@ -64,7 +64,7 @@ func TestFullLogStartsWithoutSuperblock(t *testing.T) {
 
 func TestFullLogCompletesCheckpointAfterLostCommit(t *testing.T) {
 	var violation error
-	for _, seed := range []uint64{17, 21} {
+	for _, seed := range []uint64{17, 21, 11} {
 		random := rand.New(rand.NewPCG(seed, 1))
 		for system := range iterateFullLogs(t, seed) {
 			system.CorruptMetadata(random, 2+random.IntN(20))
