@@ -88,7 +88,8 @@ func (c *Core) advanceHealthCheck(member *waveHost) {
 		return
 	}
 	if probe.session != h.session {
-		*probe = healthProbe{session: h.session}
+		// A machine without an agent cannot answer CheckHealth.
+		*probe = healthProbe{session: h.session, hasPassed: h.isHostless}
 	}
 	switch {
 	case probe.hasPassed:
