@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/agent/network"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 )

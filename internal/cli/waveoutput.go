@@ -30,11 +30,11 @@ func describeWave(wave *apiv1.Wave) string {
 }
 
 func describeStage(stage *apiv1.WaveStage) string {
-	description := fmt.Sprintf("%d, with %s", stage.Number, english.Plural(int(stage.HostCount), "host", ""))
-	if stage.IsFinal {
+	description := fmt.Sprintf("%d, with %s", stage.GetNumber(), english.Plural(int(stage.GetHostCount()), "host", ""))
+	if stage.GetIsFinal() {
 		description += ", final"
 	}
-	if stage.Reason != "" {
+	if stage.GetReason() != "" {
 		description += ", " + stage.Reason
 	}
 	return description

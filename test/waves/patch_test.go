@@ -180,7 +180,7 @@ func TestWaveOfTheReleaseContinuesAfterAnUpgrade(t *testing.T) {
 	c := startConfiguredCluster(t, cluster.Config{Size: cluster.Size{HostCount: 4, StoreCount: 3, ControllerCount: 1}, InitialProgram: clustertest.BuildRelease(t)})
 	c.fillHosts(4, 1)
 	c.OperatorBinary = clustertest.BuildRelease(t).Binary
-	wave := c.startCommand("wave start --hook ./hook --health-period 100ms %s %s", tolerantFlags, c.writeHostList(4))
+	wave := c.startCommand("wave start %s --health-period 100ms %s %s", hookFlags, tolerantFlags, c.writeHostList(4))
 	c.OperatorBinary = clustertest.Build(t)
 	current := cluster.Program{Binary: clustertest.Build(t)}
 	c.serveHooks(wave, func(host string) {

@@ -86,8 +86,6 @@ type volume struct {
 func (v *volume) openResources(isIntakeBlocked bool) error {
 	err := v.attachStorage()
 	if err == nil {
-		v.set.mutex.Lock()
-		v.set.mutex.Unlock()
 		err = v.serveDevice(isIntakeBlocked)
 	}
 	if err != nil {

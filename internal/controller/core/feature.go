@@ -50,14 +50,6 @@ func newFeatureState(records []record.Record) featureState {
 // isFeatureEnabled never becomes false again, except by a restore of an earlier backup.
 func (c *Core) isFeatureEnabled(f feature.Feature) bool { return c.enabledFeatures[f.Name] }
 
-// checkFeature refuses action until f is enabled. An earlier controller could still take over, and would ignore its effect.
-func (c *Core) checkFeature(f feature.Feature, action string) error {
-	if c.isFeatureEnabled(f) {
-		return nil
-	}
-	return newStateError("%s needs the feature %q; upgrade the controllers first, which `cluster status` names", action, f.Name)
-}
-
 func (h *host) supports(f feature.Feature) bool { return slices.Contains(h.Features, f.Name) }
 
 // isFeatureBlockedBy reports whether node lacks f and is not removed, dead or confirmed down.

@@ -18,7 +18,7 @@ import (
 )
 
 // setSpace gives each replica one unit of data, and each store capacityUnits.
-func setSpace(c *coretest.Cluster, capacityUnits uint64, stores ...*simhost.Store) {
+func setSpace(capacityUnits uint64, stores ...*simhost.Store) {
 	for _, s := range stores {
 		s.ReplicaBytes, s.Health.CapacityBytes = 10*coretest.Mebibyte, capacityUnits*10*coretest.Mebibyte
 		// The rest of the disk is garbage that compaction would reclaim.
@@ -32,7 +32,7 @@ func stallStore(c *coretest.Cluster, s *simhost.Store) {
 
 func TestRebuildStopsBeforeItFillsTheOtherNodes(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 4)
-	setSpace(c, 21, c.Stores...)
+	setSpace(21, c.Stores...)
 	c.CreateDisks(20)
 	c.Stores[3].Kill()
 	c.Sleep(3 * coretest.StoreDeadAfter)
@@ -46,7 +46,7 @@ func TestRebuildStopsBeforeItFillsTheOtherNodes(t *testing.T) {
 
 func TestGarbageDoesNotCountAsUsed(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 6)
-	setSpace(c, 21, c.Stores...)
+	setSpace(21, c.Stores...)
 	c.CreateDisks(24)
 	c.Stores[0].Kill()
 	c.WaitForRedundancy()
@@ -55,10 +55,10 @@ func TestGarbageDoesNotCountAsUsed(t *testing.T) {
 
 func TestFullNodesAreExplainedAndGiveUpReplicas(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
-	setSpace(c, 100, c.Stores...)
+	setSpace(100, c.Stores...)
 	c.CreateVM("vm", "")
 	c.CreateDisks(8)
-	setSpace(c, 10, c.Stores...)
+	setSpace(10, c.Stores...)
 	for _, s := range c.Stores {
 		s.Health.IsFull = true
 	}
@@ -151,7 +151,7 @@ func TestEvictionDoesNotBlockARemoval(t *testing.T) {
 	for addedCount, capacityBytes := range map[int]uint64{1: 22 * coretest.Mebibyte, 2: 21 * coretest.Mebibyte} {
 		for seed := range uint64(20) {
 			c := coretest.NewCluster(t, seed, 1, 3)
-			setSpace(c, 100, c.Stores...)
+			setSpace(100, c.Stores...)
 			c.CreateDisks(2)
 			for _, s := range c.Stores {
 				s.Health.CapacityBytes = capacityBytes
@@ -159,7 +159,7 @@ func TestEvictionDoesNotBlockARemoval(t *testing.T) {
 			for index := range addedCount {
 				c.Stores = append(c.Stores, c.World.AddStore(fmt.Sprint("added-", index), ""))
 			}
-			setSpace(c, 100, c.Stores[3:]...)
+			setSpace(100, c.Stores[3:]...)
 			c.Sleep(10 * time.Second)
 			require.NotZero(t, c.Stores[3].GetReplicaCount())
 			name := c.Stores[seed%3].Name
@@ -172,12 +172,12 @@ func TestEvictionDoesNotBlockARemoval(t *testing.T) {
 // TestRemovalWaitsForAFullNodeThatHasGivenUpAReplica covers the seconds for which such a node still reports that it is full.
 func TestRemovalWaitsForAFullNodeThatHasGivenUpAReplica(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
-	setSpace(c, 100, c.Stores...)
+	setSpace(100, c.Stores...)
 	c.CreateDisks(2)
 	full := c.Stores[2]
 	full.Health.CapacityBytes, full.Health.IsFull = 22*coretest.Mebibyte, true
 	c.Stores = append(c.Stores, c.World.AddStore("added", ""))
-	setSpace(c, 100, c.Stores[3])
+	setSpace(100, c.Stores[3])
 	c.WaitUntil("the full node has given up a replica", func() bool { return full.GetReplicaCount() == 1 })
 	coretest.MustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
 	c.WaitUntil("the removal gives its reason", func() bool { return strings.Contains(c.GetStore("store-0").Problem, "cannot be emptied now") })
@@ -188,7 +188,7 @@ func TestRemovalWaitsForAFullNodeThatHasGivenUpAReplica(t *testing.T) {
 func TestRemovalFromAFullClusterIsRefused(t *testing.T) {
 	for _, isFull := range []bool{false, true} {
 		c := coretest.NewCluster(t, 1, 1, 4)
-		setSpace(c, 100, c.Stores...)
+		setSpace(100, c.Stores...)
 		c.CreateDisks(4)
 		for _, s := range c.Stores {
 			s.Health.CapacityBytes, s.Health.IsFull = 34*coretest.Mebibyte, isFull
@@ -204,12 +204,12 @@ func TestRemovalFromAFullClusterIsRefused(t *testing.T) {
 
 func TestRemovalIsRefusedOnceAnEvictingNodeHasFilledAgain(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
-	setSpace(c, 100, c.Stores...)
+	setSpace(100, c.Stores...)
 	c.CreateDisks(1)
 	full := c.Stores[2]
 	full.Health.CapacityBytes, full.Health.IsFull = 11*coretest.Mebibyte, true
 	c.Stores = append(c.Stores, c.World.AddStore("added", ""))
-	setSpace(c, 100, c.Stores[3])
+	setSpace(100, c.Stores[3])
 	c.WaitUntil("the full node has given up its replica", func() bool { return c.GetStore(full.Name).UsedBytes == 0 })
 	full.Health.LiveBytes = new(uint64(10 * coretest.Mebibyte))
 	c.Sleep(2 * time.Second)
@@ -218,7 +218,7 @@ func TestRemovalIsRefusedOnceAnEvictingNodeHasFilledAgain(t *testing.T) {
 
 func TestRemovalIsRefusedIfNoReplicaFitsBelowTheMoveLimit(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 4)
-	setSpace(c, 100, c.Stores...)
+	setSpace(100, c.Stores...)
 	c.CreateDisks(4)
 	for _, s := range c.Stores {
 		s.Health.CapacityBytes = 42 * coretest.Mebibyte
@@ -233,13 +233,13 @@ func TestRemovalIsRefusedIfNoReplicaFitsBelowTheMoveLimit(t *testing.T) {
 // The peers of store-0 have every segment, so only the added node can take its replicas.
 func TestRemovalIgnoresTheFreeSpaceOfPeers(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
-	setSpace(c, 100, c.Stores...)
+	setSpace(100, c.Stores...)
 	c.CreateDisks(20)
 	c.Stores = append(c.Stores, c.World.AddStore("added", ""))
-	setSpace(c, 15, c.Stores[3])
+	setSpace(15, c.Stores[3])
 	c.Sleep(5 * time.Second)
 	coretest.RequireRefusal(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}, codes.FailedPrecondition, "exceed the free space")
-	setSpace(c, 100, c.Stores[3])
+	setSpace(100, c.Stores[3])
 	c.Sleep(5 * time.Second)
 	coretest.MustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"})
 	c.WaitForRemoval("store-0")
@@ -248,7 +248,7 @@ func TestRemovalIgnoresTheFreeSpaceOfPeers(t *testing.T) {
 // Each node has 15 replicas, and space for 17 below the limit for moves.
 func TestRemovalIsRefusedIfItsReplicasExceedTheTotalSpace(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 4)
-	setSpace(c, 21, c.Stores...)
+	setSpace(21, c.Stores...)
 	c.CreateDisks(20)
 	c.Sleep(5 * time.Second)
 	coretest.RequireRefusal(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}, codes.FailedPrecondition, "exceed the free space")
@@ -259,10 +259,10 @@ func TestRemovalIsRefusedIfItsReplicasExceedTheTotalSpace(t *testing.T) {
 
 func TestRemovalIgnoresTheFreeSpaceOfADisconnectedNode(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
-	setSpace(c, 100, c.Stores...)
+	setSpace(100, c.Stores...)
 	c.CreateDisks(20)
 	c.Stores = append(c.Stores, c.World.AddStore("added", ""), c.World.AddStore("absent", ""))
-	setSpace(c, 15, c.Stores[3:]...)
+	setSpace(15, c.Stores[3:]...)
 	c.Sleep(5 * time.Second)
 	c.SwitchStores(c.Stores[4:], nil)
 	c.Sleep(5 * time.Second)

@@ -14,6 +14,7 @@ import (
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/leader"
 	"drainless/internal/controller/relay"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
@@ -79,7 +80,7 @@ func TestGatewayReceivesLeaderHeartbeatsDuringIndexing(t *testing.T) {
 		return current.Run(ctx, core.Config{Random: rand.New(source), Logger: logger}, nil, func() {})
 	})
 	group.Go(func() error { return current.ServeGateway("gateway", stream) })
-	hello := &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: &nodepb.StoreHello{Position: &nodepb.StorePosition{Incarnation: 1}}}}
+	hello := &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: &nodepb.StoreHello{Features: feature.ListNames(), Position: &nodepb.StorePosition{Incarnation: 1}}}}
 	stream.toLeader <- &relay.Batch{Envelopes: []*relay.Envelope{{Session: 7, Node: "store", Body: &relay.Envelope_StoreMessage{StoreMessage: hello}}}}
 	for range 3 {
 		require.Empty(t, (<-stream.fromLeader).Envelopes)

@@ -68,7 +68,7 @@ type Term struct {
 	notified map[core.Topic]bool
 }
 
-// Signatures would be most of a test's time.
+// SignInsecurely returns zeros, since signatures would be most of a test's time.
 func SignInsecurely([]byte) []byte { return make([]byte, ed25519.SignatureSize) }
 
 func VerifyInsecurely(_, _ []byte) bool { return true }
@@ -124,17 +124,17 @@ func (c *Cluster) WaitUntil(description string, isDone func() bool) {
 }
 
 func (c *Cluster) describe() string {
-	description := ""
+	var description strings.Builder
 	for _, v := range c.ListVMs() {
-		description += fmt.Sprintf("%s: %s on %q, running on %v: %s\n", v.Spec.Name, v.State, v.Host, c.World.ListRunningHosts(v.Spec.Id), v.Reason)
+		fmt.Fprintf(&description, "%s: %s on %q, running on %v: %s\n", v.Spec.Name, v.State, v.Host, c.World.ListRunningHosts(v.Spec.Id), v.Reason)
 	}
 	for _, m := range c.ListMigrations(&apiv1.ListMigrationsRequest{OnlyOpen: true}) {
-		description += m.String() + "\n"
+		description.WriteString(m.String() + "\n")
 	}
 	for _, h := range c.Hosts {
-		description += fmt.Sprintf("%s: %s\n", h.Name, c.GetHost(h.Name).UnsafeReason)
+		fmt.Fprintf(&description, "%s: %s\n", h.Name, c.GetHost(h.Name).UnsafeReason)
 	}
-	return description
+	return description.String()
 }
 
 func (c *Cluster) DecodeRecords() []record.Record {

@@ -124,7 +124,11 @@ func (c *Cluster) RestoreWithDiscardedReplicas(takeBackup func() map[string][]by
 	return created
 }
 
-const StaleVMID, StaleAttemptID = 1, 70
+// The ids in the records of LoadOpenAttempt.
+const (
+	StaleVMID      = 1
+	StaleAttemptID = 70
+)
 
 type DiscardSink struct{}
 
@@ -138,7 +142,7 @@ func (DiscardSink) Notify(core.Topic) {}
 
 // LoadOpenAttempt returns a leader whose records say that the VM runs on source
 // under grant 4 and is moving to destination under grant 7.
-func LoadOpenAttempt(t *testing.T) scriptedLeader {
+func LoadOpenAttempt(t *testing.T) ScriptedLeader {
 	return LoadLeader(t, VerifyInsecurely, []record.Record{
 		&record.Host{Name: "destination", BootId: 1},
 		&record.Host{Name: "source", BootId: 1},
@@ -153,7 +157,7 @@ func LoadOpenAttempt(t *testing.T) scriptedLeader {
 	})
 }
 
-func RequireVMState(t *testing.T, leader scriptedLeader, state apiv1.VmState, migrationID uint64) {
+func RequireVMState(t *testing.T, leader ScriptedLeader, state apiv1.VmState, migrationID uint64) {
 	t.Helper()
 	vm := leader.GetVM(t)
 	require.Equal(t, state, vm.State)

@@ -89,29 +89,29 @@ func (s recordingSink) SendToHost(session core.Session, command *nodepb.HostComm
 	s.Commands[session] = append(s.Commands[session], command)
 }
 
-// scriptedLeader is a core whose hosts send only what the test specifies.
-type scriptedLeader struct {
+// ScriptedLeader is a core whose hosts send only what the test specifies.
+type ScriptedLeader struct {
 	*core.Core
 	Sink recordingSink
 }
 
-func LoadLeader(t *testing.T, verifier vdisk.Verifier, records []record.Record) scriptedLeader {
+func LoadLeader(t *testing.T, verifier vdisk.Verifier, records []record.Record) ScriptedLeader {
 	sink := recordingSink{Commands: map[core.Session][]*nodepb.HostCommand{}}
 	loaded, err := core.New(core.Config{
 		Sink: sink, Random: rand.New(rand.NewPCG(1, 1)), Signer: SignInsecurely, Verifier: verifier,
 		Logger: slog.New(slog.DiscardHandler), MigrationHistory: 10,
 	}, records, time.Unix(1, 0))
 	require.NoError(t, err)
-	return scriptedLeader{loaded, sink}
+	return ScriptedLeader{loaded, sink}
 }
 
 // ConnectAndDescribe sends hello, and answers each DescribeCopy with grants.
-func (l scriptedLeader) ConnectAndDescribe(name string, session core.Session, hello *nodepb.HostHello, grants ...vdisk.Grant) {
+func (l ScriptedLeader) ConnectAndDescribe(name string, session core.Session, hello *nodepb.HostHello, grants ...vdisk.Grant) {
 	l.ConnectHost(name, "", session, hello)
 	l.DescribeCopies(name, session, grants...)
 }
 
-func (l scriptedLeader) DescribeCopies(name string, session core.Session, grants ...vdisk.Grant) {
+func (l ScriptedLeader) DescribeCopies(name string, session core.Session, grants ...vdisk.Grant) {
 	assignment := &nodepb.Assignment{}
 	for _, grant := range grants {
 		assignment.Disks = append(assignment.Disks, &nodepb.DiskAssignment{Grant: vdisk.SignToken(SignInsecurely, grant)})
@@ -126,7 +126,7 @@ func (l scriptedLeader) DescribeCopies(name string, session core.Session, grants
 	l.Settle()
 }
 
-func (l scriptedLeader) GetVM(t *testing.T) *apiv1.Vm {
+func (l ScriptedLeader) GetVM(t *testing.T) *apiv1.Vm {
 	l.Settle()
 	view, err := l.Core.GetVM(&apiv1.GetVmRequest{Name: "vm"})
 	require.NoError(t, err)
