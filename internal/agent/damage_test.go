@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/agent/network"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 )

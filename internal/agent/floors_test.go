@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/agent/network"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
@@ -21,7 +22,7 @@ func startTestAgent(t *testing.T, path string) *agent {
 	}
 	a := &agent{
 		config: Config{Credentials: pkitest.NewAuthority(t).Issue(pki.RoleHost, "host-0")},
-		logger: slog.Default(), runtime: &runtimeDirectory{path: path}, vms: map[uint64]*vm{},
+		logger: slog.Default(), runtime: &runtimeDirectory{path: path}, vms: map[uint64]*vm{}, network: &network.Driver{},
 	}
 	require.NoError(t, a.restoreVMs())
 	return a
