@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -18,7 +19,7 @@ const operatorGrantTimeout = 10 * time.Second
 // GrantDisk implements the operator API. A repeated call issues another grant,
 // which is harmless: only its last answer is used.
 func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (*apiv1.GrantDiskResponse, error) {
-	d, err := findByName(&c.disksByName, "disk", request.Name)
+	d, err := apicall.FindByName(&c.disksByName, "disk", request.Name)
 	if err == nil {
 		err = c.checkNotInUse(d)
 	}
@@ -42,10 +43,10 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 func (c *Core) checkNotInUse(d *disk) error {
 	if d.vm != nil && d.vm.isStale() && !d.vm.IsActive {
 		reason, remedy := c.explainStaleness(d.vm)
-		return newStateError("disk %q may be in use by VM %q: %s; %s", d.Name, d.vm.Spec.Name, reason, remedy)
+		return apicall.NewStateError("disk %q may be in use by VM %q: %s; %s", d.Name, d.vm.Spec.Name, reason, remedy)
 	}
 	if d.vm != nil && d.vm.mayUseDisks() {
-		return newStateError("disk %q is in use by VM %q; stop the VM first", d.Name, d.vm.Spec.Name)
+		return apicall.NewStateError("disk %q is in use by VM %q; stop the VM first", d.Name, d.vm.Spec.Name)
 	}
 	if d.vm != nil {
 		return c.checkNoClaimant(d.vm)
@@ -99,9 +100,9 @@ func (c *Core) findGrantedDisk(diskID uint64, grantNumber uint32) (*disk, error)
 		// The disks of a VM share their numbers, so a higher one may be that of another disk's copy.
 		return d, nil
 	case grantNumber != d.getLastGrantNumber():
-		return nil, newStateError("grant %d has taken over the disk: a VM or another copy has started", d.getLastGrantNumber())
+		return nil, apicall.NewStateError("grant %d has taken over the disk: a VM or another copy has started", d.getLastGrantNumber())
 	}
-	return nil, newStateError("grant %d has ended, or was not renewed within %s", grantNumber, operatorGrantTimeout)
+	return nil, apicall.NewStateError("grant %d has ended, or was not renewed within %s", grantNumber, operatorGrantTimeout)
 }
 
 // RenewDiskGrant implements the operator API.
@@ -181,10 +182,10 @@ func (c *Core) isOperatorGrantOverdue(d *disk) bool {
 func (c *Core) saveStoreState(d *disk, state []byte, exactGrantNumber uint32) error {
 	const maxStoreStateBytes = 16 << 10
 	if len(state) == 0 || len(state) > maxStoreStateBytes {
-		return newInvalidError("the store state of disk %q has %d bytes, expected 1 to %d", d.Name, len(state), maxStoreStateBytes)
+		return apicall.NewInvalidError("the store state of disk %q has %d bytes, expected 1 to %d", d.Name, len(state), maxStoreStateBytes)
 	}
 	if err := d.MergeStoreState(state, exactGrantNumber); err != nil {
-		return newInvalidError("disk %q: %v", d.Name, err)
+		return apicall.NewInvalidError("disk %q: %v", d.Name, err)
 	}
 	c.saveDisk(d)
 	return nil

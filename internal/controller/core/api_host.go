@@ -4,26 +4,20 @@ import (
 	"cmp"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
-
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/record"
 )
 
-const (
-	defaultConcurrency = 16
-	maxConcurrency     = 100_000
-	maxBlockerCount    = 20
-)
-
-func (c *Core) findHost(name string) (*host, error) { return findByName(&c.hostsByName, "host", name) }
+func (c *Core) findHost(name string) (*host, error) {
+	return apicall.FindByName(&c.hostsByName, "host", name)
+}
 
 // findHosts returns each named host once.
 func (c *Core) findHosts(names []string) ([]*host, error) {
 	if len(names) == 0 {
-		return nil, newInvalidError("the list of host names is empty")
+		return nil, apicall.NewInvalidError("the list of host names is empty")
 	}
 	var hosts []*host
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
@@ -60,7 +54,7 @@ func (c *Core) setCordoned(h *host, isCordoned bool) {
 		updateFlag(&h.IsCordoned, isCordoned, &c.counts.cordonedHosts)
 	}
 	c.saveHost(h)
-	c.updatePlacement(h)
+	c.scheduler.UpdatePlacement(&h.schedule)
 	c.hostQueue.Push(h)
 }
 
@@ -70,9 +64,8 @@ func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHost
 	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, selectHosts, func(h *host, _ int) {
 		h.HasOperatorCordon = true
 		c.setCordoned(h, true)
-		if member := h.waveHost; member != nil {
-			member.stored.StaysCordoned, member.candidate.StaysCordoned = true, true
-			c.save(member.stored)
+		if member := h.schedule.GetMember(); member != nil {
+			member.KeepCordoned()
 		}
 	})
 }
@@ -83,14 +76,14 @@ func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.Uncord
 		hosts, err := c.findMachines(request.Names)
 		for _, h := range hosts {
 			if cause := c.findRebootCause(h); cause != "" && !request.Force {
-				return nil, newStateError("%s may be about to reboot: %s. If it certainly will not, use --force", h.Name, cause)
+				return nil, apicall.NewStateError("%s may be about to reboot: %s. If it certainly will not, use --force", h.Name, cause)
 			}
 		}
 		return hosts, err
 	}
 	return &apiv1.UncordonHostsResponse{}, c.mutateHosts(request.RequestId, selectHosts, func(h *host, _ int) {
 		for _, v := range h.vms {
-			if a := v.attempt; a != nil && a.wave != nil && a.source == h && a.State == migrationInProgress {
+			if a := v.attempt; a != nil && a.schedule.IsInWave() && a.source == h && a.State == migrationInProgress {
 				c.requestCancellation(a)
 				c.endGroup()
 			}
@@ -98,39 +91,32 @@ func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.Uncord
 		if h.IsCordoned && h.Maintenance != nil {
 			h.Maintenance = &record.HostMaintenance{IsProven: h.Maintenance.IsProven}
 		}
-		c.skipWaveHost(h, "an operator uncordoned the host")
+		c.scheduler.SkipWaveHost(&h.schedule, "an operator uncordoned the host")
 		h.HasOperatorCordon = false
 		c.setCordoned(h, false)
-		c.setWave(h, nil)
+		c.scheduler.SetWave(&h.schedule, nil)
 	})
 }
 
 // DrainHosts implements the operator API.
 func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.Drain], err error) {
-	if err := validateOptions(request.Options); err != nil {
+	if err := wave.ValidateDrain(request); err != nil {
 		return query, err
-	}
-	if request.Concurrency > maxConcurrency {
-		return query, newInvalidError("concurrency is %d, expected at most %d", request.Concurrency, maxConcurrency)
 	}
 	waveID := cmp.Or(request.RequestId, c.newID())
 	selectHosts := func() ([]*host, error) {
 		hosts, err := c.findHosts(request.Names)
-		return hosts, cmp.Or(err, c.checkHostOptions(hosts, request.Options))
+		for _, h := range hosts {
+			err = cmp.Or(err, c.scheduler.CheckHostOptions(request.Options, &h.schedule))
+		}
+		return hosts, err
 	}
 	err = c.mutateHosts(waveID, selectHosts, func(h *host, hostCount int) {
-		w := c.getWave(waveID)
-		if w == nil {
-			c.evictWaves(false)
-			w = c.addWave(&record.Wave{Drain: &apiv1.Drain{
-				Id: waveID, Options: request.Options, Concurrency: cmp.Or(request.Concurrency, defaultConcurrency),
-				Synchronized: request.Synchronized, StartUnixNs: c.clock.Now().UnixNano(), HostCount: uint32(hostCount),
-			}})
-		}
-		c.skipWaveHost(h, "an operator drained the host")
+		w := c.scheduler.GetOrAddDrain(waveID, request, hostCount)
+		c.scheduler.SkipWaveHost(&h.schedule, "an operator drained the host")
 		h.HasOperatorCordon = true
 		c.setCordoned(h, true)
-		c.setWave(h, w)
+		c.scheduler.SetWave(&h.schedule, w)
 	})
 	if err != nil {
 		return query, err
@@ -138,83 +124,11 @@ func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.
 	return c.GetDrain(&apiv1.GetDrainRequest{Id: waveID})
 }
 
-// GetDrain implements the operator API. The caller applies the timeout.
-func (c *Core) GetDrain(request *apiv1.GetDrainRequest) (query Query[*apiv1.Drain], err error) {
-	w := c.getWave(request.Id)
-	if w == nil {
-		return query, status.Errorf(codes.NotFound, "drain %s does not exist", formatID(request.Id))
-	}
-	return Query[*apiv1.Drain]{Topics: []Topic{{waveID: w.Id}}, Poll: func() (*apiv1.Drain, bool, error) {
-		return c.buildDrainView(w), request.TimeoutNs <= 0 || w.EndUnixNs != 0, nil
-	}}, nil
-}
-
-func (c *Core) buildDrainView(w *wave) *apiv1.Drain {
-	view := proto.CloneOf(w.Drain)
-	view.RemainingHostCount, view.OpenCount = uint32(w.hosts.Len()), uint32(w.getOpenCount())
-	// A retried request that was applied in part may have counted a host twice.
-	view.EmptiedHostCount = min(view.EmptiedHostCount, view.HostCount-view.RemainingHostCount)
-	if view.LostVmCount = w.stored.LostVmCount; w.patch == nil {
-		view.LostVms = slices.Clone(w.stored.LostVms)
-	}
-	view.NeedsOperator = w.patch == nil && w.hosts.Len() > 0
-	for _, h := range w.hosts.Values() {
-		view.RemainingVmCount += uint32(len(h.vms))
-		if len(view.Blockers) >= maxBlockerCount && !view.NeedsOperator {
-			continue
-		}
-		blockers := c.listBlockers(h)
-		view.Blockers = append(view.Blockers, blockers...)
-		view.NeedsOperator = view.NeedsOperator && len(blockers) == max(len(h.vms), 1) &&
-			!slices.ContainsFunc(blockers, func(blocker *apiv1.DrainBlocker) bool { return !blocker.NeedsOperator })
-	}
-	view.Blockers = view.Blockers[:min(len(view.Blockers), maxBlockerCount)]
-	return view
-}
-
-// listBlockers returns what keeps a host of a drain or a wave from making progress now.
-func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
-	if member := h.waveHost; member != nil && member.Phase != hostDraining && (!h.isConnected() || !c.isSafetyWithdrawn(member)) {
-		return c.listPatchBlockers(member)
-	}
-	if describe := c.findUnsafeCause(h); describe != nil && len(h.vms) == 0 {
-		needsOperator := c.isHookAbandoned(h) || h.waveHost == nil && c.isWarm && c.findGuestCause(h) == nil && c.needsOperatorForMachine(h)
-		needsOperator = needsOperator || h.waveHost == nil && c.isWarm && !h.isConnected() && h.IsConfirmedDown && !h.isConfirmedInTerm
-		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: describe(), NeedsOperator: needsOperator}}
-	}
-	var blockers []*apiv1.DrainBlocker
-	for _, v := range h.vms {
-		if a := v.attempt; v.isLimited && v.isAboutToMove() || a != nil && a.slot != slotNone {
-			continue
-		}
-		if reason, _ := c.explainVM(v); reason != "" {
-			needsOperator := v.attempt == nil && v.Stop == nil && c.getMoveFailures(v).GetIsPermanent()
-			blockers = append(blockers, &apiv1.DrainBlocker{Host: h.Name, VmName: v.Spec.Name, Reason: reason, NeedsOperator: needsOperator})
-		}
-	}
-	return blockers
-}
-
-// listPatchBlockers is listBlockers for a host of a wave before or after its drain.
-func (c *Core) listPatchBlockers(member *waveHost) []*apiv1.DrainBlocker {
-	switch h := member.host; {
-	case member.Phase == hostQueued && member.candidate.Cause != nil && member.wave.patch.countOutOfService() == 0 && member.wave.getStageRoom() > 0:
-		return []*apiv1.DrainBlocker{buildAdmissionBlocker(&member.candidate)}
-	case member.Phase == hostPatching && c.isHookAbandoned(h):
-		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: c.describeOpenHook(h), NeedsOperator: true}}
-	case member.Phase == hostChecking && h.isConnected() && h.isSecondRebootPending():
-		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: describeSecondReboot(h.Name)}}
-	case member.Phase == hostChecking && h.isConnected() && c.findAbsentNode(h) != "":
-		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: c.findAbsentNode(h)}}
-	}
-	return nil
-}
-
 // WaitForSafeHosts implements the operator API. The caller applies the timeout.
 func (c *Core) WaitForSafeHosts(request *apiv1.WaitForSafeHostsRequest) (query Query[*apiv1.WaitForSafeHostsResponse], err error) {
 	hosts, err := c.findHosts(request.Names)
 	for _, h := range hosts {
-		query.Topics = append(query.Topics, Topic{host: h.Name})
+		query.Topics = append(query.Topics, Topic{Host: h.Name})
 	}
 	query.Poll = func() (*apiv1.WaitForSafeHostsResponse, bool, error) {
 		response := &apiv1.WaitForSafeHostsResponse{}
@@ -239,22 +153,13 @@ func (c *Core) GetHost(request *apiv1.GetHostRequest) (*apiv1.Host, error) {
 
 // ListHosts implements the operator API.
 func (c *Core) ListHosts(request *apiv1.ListHostsRequest) (*apiv1.ListHostsResponse, error) {
-	views, token, err := listPage(&c.hostsByName, request.Page, request.NamePrefix, func(h *host) *apiv1.Host {
-		if request.OnlyCordoned && !h.IsCordoned || request.OnlyDisconnected && h.isConnected() || !h.hasLabels(request.Labels) {
+	views, token, err := apicall.ListPage(&c.hostsByName, request.Page, request.NamePrefix, func(h *host) *apiv1.Host {
+		if request.OnlyCordoned && !h.IsCordoned || request.OnlyDisconnected && h.isConnected() || !h.schedule.HasLabels(request.Labels) {
 			return nil
 		}
 		return c.buildHostView(h)
 	})
 	return &apiv1.ListHostsResponse{Hosts: views, NextPageToken: token}, err
-}
-
-func (h *host) hasLabels(labels map[string]string) bool {
-	for key, expected := range labels {
-		if value, ok := h.Labels[key]; !ok || value != expected {
-			return false
-		}
-	}
-	return true
 }
 
 func (c *Core) buildHostView(h *host) *apiv1.Host {

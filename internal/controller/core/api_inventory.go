@@ -2,6 +2,8 @@ package core
 
 import (
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/text"
 	"drainless/internal/rpc/pki"
 )
 
@@ -13,9 +15,9 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 	}
 	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
 		if h.isConnected() {
-			return 0, newStateError("host %s is connected, so it is not down", h.Name)
+			return 0, apicall.NewStateError("host %s is connected, so it is not down", h.Name)
 		}
-		c.config.Logger.Warn("an operator has confirmed a host down", "host", h.Name, "boot_id", formatID(h.BootId))
+		c.config.Logger.Warn("an operator has confirmed a host down", "host", h.Name, "boot_id", text.FormatID(h.BootId))
 		if _, isRefused := c.processRefusals[pki.Identity{Name: h.Name, Role: pki.RoleHost}]; isRefused && h.hasRefusedGuests && h.BootId != 0 {
 			// Only the recorded boot is down. Its successor is admitted now, and must answer for its guests.
 			h.BootId = 0
@@ -24,7 +26,7 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 			updateFlag(&h.IsConfirmedDown, true, &c.counts.confirmedDownHosts)
 		}
 		c.save(h.Host)
-		c.queueHostAndVMs(h)
+		c.scheduler.QueueHostAndVMs(&h.schedule)
 		c.advanceUnreportedHost()
 		// Any cordoned host may have been waiting for an acknowledgement from h.
 		c.queueCordonedHosts()
@@ -44,19 +46,19 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 		case err != nil:
 			return 0, err
 		case h.isConnected():
-			return 0, newStateError("host %s is connected; drain it, power it off and run `host confirm-down %s` first", h.Name, h.Name)
+			return 0, apicall.NewStateError("host %s is connected; drain it, power it off and run `host confirm-down %s` first", h.Name, h.Name)
 		case !h.IsConfirmedDown:
-			return 0, newStateError("host %s might still run; once it is certainly powered off, run `host confirm-down %s` first", h.Name, h.Name)
+			return 0, apicall.NewStateError("host %s might still run; once it is certainly powered off, run `host confirm-down %s` first", h.Name, h.Name)
 		case len(h.vms) > 0:
-			return 0, newStateError("host %s is in an open migration of VM %q", h.Name, h.vms[0].Spec.Name)
+			return 0, apicall.NewStateError("host %s is in an open migration of VM %q", h.Name, h.vms[0].Spec.Name)
 		case h.WaveId != 0:
-			return 0, newStateError("host %s is in wave or drain %s", h.Name, formatID(h.WaveId))
+			return 0, apicall.NewStateError("host %s is in wave or drain %s", h.Name, text.FormatID(h.WaveId))
 		case h.hasOpenHook():
-			return 0, newStateError("host %s cannot be removed: %s", h.Name, c.describeOpenHook(h))
+			return 0, apicall.NewStateError("host %s cannot be removed: %s", h.Name, c.describeOpenHook(h))
 		case h.isRebootOutstanding() && c.mayHaveRunningNode(h):
-			return 0, newStateError("host %s cannot be removed: a store node or a controller may still run on its machine, and its last patch has not ended: %s", h.Name, c.findEarlierPatch(h))
+			return 0, apicall.NewStateError("host %s cannot be removed: a store node or a controller may still run on its machine, and its last patch has not ended: %s", h.Name, c.findEarlierPatch(h))
 		case h.isReleased() && c.mayHaveRunningNode(h):
-			return 0, newStateError("host %s cannot be removed: a store node or a controller may still run on its machine, which was reported safe to reboot; if it is off, run `store confirm-down` for its store node, or wait for up to %s; if it stays on, run `host uncordon %[1]s`", h.Name, c.config.StoreDeadAfter)
+			return 0, apicall.NewStateError("host %s cannot be removed: a store node or a controller may still run on its machine, which was reported safe to reboot; if it is off, run `store confirm-down` for its store node, or wait for up to %s; if it stays on, run `host uncordon %[1]s`", h.Name, c.config.StoreDeadAfter)
 		}
 		// The record keeps its cordon, in case the host joins again.
 		if h.IsRemoved = true; h.IsCordoned {

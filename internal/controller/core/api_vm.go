@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/text"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
@@ -28,7 +30,7 @@ const (
 	guestCallRetryDelay = 100 * time.Millisecond
 )
 
-func (c *Core) findVM(name string) (*vm, error) { return findByName(&c.vmsByName, "VM", name) }
+func (c *Core) findVM(name string) (*vm, error) { return apicall.FindByName(&c.vmsByName, "VM", name) }
 
 // mutateVM applies mutate once to the VM with name, and returns the VM's id.
 func (c *Core) mutateVM(requestID uint64, name string, mutate func(*vm) error) (uint64, error) {
@@ -44,7 +46,7 @@ func (c *Core) mutateVM(requestID uint64, name string, mutate func(*vm) error) (
 
 // newVMQuery returns the VM, after checkDone has reported true or an error if wait is set.
 func (c *Core) newVMQuery(vmID uint64, wait bool, checkDone func(*vm) (bool, error)) Query[*apiv1.Vm] {
-	return Query[*apiv1.Vm]{Topics: []Topic{{vmID: vmID}}, Poll: func() (*apiv1.Vm, bool, error) {
+	return Query[*apiv1.Vm]{Topics: []Topic{{VMID: vmID}}, Poll: func() (*apiv1.Vm, bool, error) {
 		v := c.vms[vmID]
 		if v == nil {
 			return nil, true, status.Error(codes.NotFound, "the VM has been deleted")
@@ -73,7 +75,7 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 			return 0, err
 		}
 		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
-			spec.Pool = h.getPool()
+			spec.Pool = h.Labels[wave.PoolLabel]
 		}
 		value := &record.Vm{Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), AutoRestart: request.AutoRestart}
 		if err := c.checkPlacement(&vm{Vm: value, vmSchedule: vmSchedule{group: c.groups[spec.Group]}}, request.Host); err != nil {
@@ -99,20 +101,20 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 
 // validateSpecLimits checks the part of a spec that names no other object than its group.
 func (c *Core) validateSpecLimits(spec *apiv1.VmSpec) error {
-	if err := validateName("VM", spec.GetName()); err != nil {
+	if err := apicall.ValidateName("VM", spec.GetName()); err != nil {
 		return err
 	}
 	switch {
 	case spec.MemoryBytes == 0 || spec.MemoryBytes > maxMemoryBytes:
-		return newInvalidError("memory_bytes is %d, expected 1 to %d", spec.MemoryBytes, uint64(maxMemoryBytes))
+		return apicall.NewInvalidError("memory_bytes is %d, expected 1 to %d", spec.MemoryBytes, uint64(maxMemoryBytes))
 	case spec.VcpuCount > maxVCPUCount:
-		return newInvalidError("vcpu_count is %d, expected at most %d", spec.VcpuCount, maxVCPUCount)
+		return apicall.NewInvalidError("vcpu_count is %d, expected at most %d", spec.VcpuCount, maxVCPUCount)
 	case len(spec.Disks) == 0 || len(spec.Disks) > maxDisksPerVM:
-		return newInvalidError("the VM has %d disks, expected 1 to %d", len(spec.Disks), maxDisksPerVM)
+		return apicall.NewInvalidError("the VM has %d disks, expected 1 to %d", len(spec.Disks), maxDisksPerVM)
 	case proto.Size(spec) > maxSpecBytes:
-		return newInvalidError("the spec has %d bytes, expected at most %d", proto.Size(spec), maxSpecBytes)
+		return apicall.NewInvalidError("the spec has %d bytes, expected at most %d", proto.Size(spec), maxSpecBytes)
 	}
-	return c.validateGroup(spec.Group)
+	return c.scheduler.ValidateGroup(spec.Group)
 }
 
 // completeSpec validates a requested spec, and returns a copy with its defaults
@@ -131,7 +133,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		diskSpec.Id, diskSpec.Name = 0, cmp.Or(diskSpec.Name, fmt.Sprintf("%s-%d", spec.Name, index))
 		diskSpec.QueueCount, diskSpec.QueueDepth = cmp.Or(diskSpec.QueueCount, defaultQueueCount), cmp.Or(diskSpec.QueueDepth, defaultQueueDepth)
 		if slices.ContainsFunc(spec.Disks[:index], func(other *apiv1.DiskSpec) bool { return other.Name == diskSpec.Name }) {
-			return nil, newInvalidError("the VM names disk %q twice", diskSpec.Name)
+			return nil, apicall.NewInvalidError("the VM names disk %q twice", diskSpec.Name)
 		}
 		if diskSpec.SizeBytes != 0 {
 			if err := c.validateNewDisk(diskSpec.Name, diskSpec.SizeBytes); err != nil {
@@ -139,12 +141,12 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 			}
 			continue
 		}
-		d, err := findByName(&c.disksByName, "disk", diskSpec.Name)
+		d, err := apicall.FindByName(&c.disksByName, "disk", diskSpec.Name)
 		if err != nil {
 			return nil, err
 		}
 		if d.vm != nil {
-			return nil, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
+			return nil, apicall.NewStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
 		if err := cmp.Or(c.checkGrants(checkForGrant, d), c.checkImportsComplete(d)); err != nil {
 			return nil, err
@@ -152,7 +154,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		diskSpec.Id, diskSpec.SizeBytes = d.Id, d.SizeBytes
 	}
 	if err := c.config.ValidateSpec(spec); err != nil {
-		return nil, newInvalidError("VM %q: %v", spec.Name, err)
+		return nil, apicall.NewInvalidError("VM %q: %v", spec.Name, err)
 	}
 	return spec, c.completeNICs(spec)
 }
@@ -170,11 +172,11 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 	case err != nil:
 		return err
 	case c.isUnreachable(h):
-		return newStateError("host %s is disconnected", h.Name)
+		return apicall.NewStateError("host %s is disconnected", h.Name)
 	case h.IsCordoned:
-		return newStateError("host %s is cordoned", h.Name)
+		return apicall.NewStateError("host %s is cordoned", h.Name)
 	}
-	if err := checkHostCapacity(h, v); err != nil {
+	if err := wave.CheckHostCapacity(&h.schedule, &v.schedule); err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return nil
@@ -185,13 +187,13 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) (err error) {
 		switch a := v.attempt; {
 		case v.Stop != nil && !v.isStopOnlyUnmarked():
-			return newStateError("VM %q is stopping", request.Name)
+			return apicall.NewStateError("VM %q is stopping", request.Name)
 		case v.Start != nil || c.getOwnerReport(v).GetState() == copyRunning:
 			c.allowStart(v)
 			return nil
 		case a != nil && a.source.reports[v.Spec.Id].GetState() == copyReleased:
-			return newStateError("VM %q is paused by migration %s; `migration resolve %s --restart` discards that copy and starts it",
-				request.Name, formatID(a.Id), formatID(a.Id))
+			return apicall.NewStateError("VM %q is paused by migration %s; `migration resolve %s --restart` discards that copy and starts it",
+				request.Name, text.FormatID(a.Id), text.FormatID(a.Id))
 		case !v.IsActive && a == nil:
 			err = cmp.Or(c.checkImportsComplete(v.disks...), c.checkPlacement(v, request.Host))
 		case request.Host != "":
@@ -224,14 +226,14 @@ func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error
 func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmResponse], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
 		if v.Stop.GetDeleteVm() && v.Stop.DeleteDisks != request.DeleteDisks {
-			return newStateError("VM %q is already being deleted with delete_disks=%t, which cannot change", request.Name, v.Stop.DeleteDisks)
+			return apicall.NewStateError("VM %q is already being deleted with delete_disks=%t, which cannot change", request.Name, v.Stop.DeleteDisks)
 		}
 		if !request.Force && (v.IsActive || v.Start != nil || v.attempt != nil) {
-			return newStateError("VM %q is not stopped; stop it first, or use force", request.Name)
+			return apicall.NewStateError("VM %q is not stopped; stop it first, or use force", request.Name)
 		}
 		if !request.Force && v.isStale() {
 			reason, remedy := c.explainStaleness(v)
-			return newStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
+			return apicall.NewStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
 		}
 		if !request.Force {
 			if err := c.checkGrants(selectStopCheck(request.DeleteDisks), v.disks...); err != nil {
@@ -242,7 +244,7 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 		stop.Force, stop.Restart, stop.DeleteVm, stop.DeleteDisks = true, false, true, request.DeleteDisks
 		return nil
 	})
-	return Query[*apiv1.DeleteVmResponse]{Topics: []Topic{{vmID: vmID}}, Poll: func() (*apiv1.DeleteVmResponse, bool, error) {
+	return Query[*apiv1.DeleteVmResponse]{Topics: []Topic{{VMID: vmID}}, Poll: func() (*apiv1.DeleteVmResponse, bool, error) {
 		if v := c.vms[vmID]; v != nil && v.Stop == nil {
 			return nil, false, status.Errorf(codes.Aborted, "VM %q runs under a grant that the records lacked, so it was not deleted; repeat the command to delete it", request.Name)
 		}
@@ -265,7 +267,7 @@ func (c *Core) ListVMs(request *apiv1.ListVmsRequest) (*apiv1.ListVmsResponse, e
 	if err != nil {
 		return nil, err
 	}
-	views, token, err := listPage(index, request.Page, request.NamePrefix, func(v *vm) *apiv1.Vm {
+	views, token, err := apicall.ListPage(index, request.Page, request.NamePrefix, func(v *vm) *apiv1.Vm {
 		switch {
 		case len(request.States) > 0 && !slices.Contains(request.States, v.shownState):
 		case request.Host != "" && c.getShownHost(v) != c.hosts[request.Host]:
@@ -309,7 +311,7 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 		return query, err
 	}
 	if _, ok := apiv1.GuestAction_name[int32(request.Action)]; !ok {
-		return query, newInvalidError("action %d is unknown", request.Action)
+		return query, apicall.NewInvalidError("action %d is unknown", request.Action)
 	}
 	if err := c.checkConsoleInput(v, request); err != nil {
 		return query, err
@@ -334,9 +336,9 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 		c.scheduleReconcile(v, deadline)
 		switch {
 		case v.isDeleted || !v.IsActive && v.attempt == nil && v.Start == nil:
-			return nil, true, newStateError("VM %q is not running: %s", request.Name, cmp.Or(reason, "it is stopped"))
+			return nil, true, apicall.NewStateError("VM %q is not running: %s", request.Name, cmp.Or(reason, "it is stopped"))
 		case c.clock.IsDeadlineReached(deadline):
-			return nil, true, newStateError("VM %q has not answered within %s: %s", request.Name, guestCallTimeout, cmp.Or(reason, lastError))
+			return nil, true, apicall.NewStateError("VM %q has not answered within %s: %s", request.Name, guestCallTimeout, cmp.Or(reason, lastError))
 		case k.reply != nil:
 			lastError = k.reply.Error
 			if retryTime := k.replyTime.Add(guestCallRetryDelay); !c.clock.IsDeadlineReached(retryTime) {
@@ -367,5 +369,16 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 		}
 		return nil, false, nil
 	}
-	return Query[*apiv1.GuestStatus]{Topics: []Topic{{vmID: v.Spec.Id}}, Poll: poll}, nil
+	return Query[*apiv1.GuestStatus]{Topics: []Topic{{VMID: v.Spec.Id}}, Poll: poll}, nil
+}
+
+// listLostVMs returns the VMs that are lost now, and last ran on a host of the wave or one that it has touched.
+func (c *Core) listLostVMs(waveID uint64) ([]*vm, error) {
+	isSelected, err := c.scheduler.NewLossFilter(waveID)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(c.vmsByName.Values(), func(v *vm) bool {
+		return v.state != apiv1.VmState_VM_STATE_LOST || v.Owner == nil || !isSelected(v.Owner.Host)
+	}), nil
 }

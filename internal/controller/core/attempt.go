@@ -7,6 +7,8 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/text"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -24,10 +26,7 @@ const (
 	// attempt. Only an etcd restored from backup, whose attempt ended long ago, reaches it.
 	silentSourceTimeout = 15 * time.Second
 	// arrivalDelay is how long the destination's report may trail the source's result.
-	arrivalDelay      = 3 * time.Second
-	maxAttemptBackoff = 5 * time.Second
-	// avoidedDestinationCount is how many failed destinations a retry avoids.
-	avoidedDestinationCount = 3
+	arrivalDelay = 3 * time.Second
 )
 
 type attempt struct {
@@ -35,9 +34,7 @@ type attempt struct {
 	stored *record.Attempt
 	// destination is nil for an attempt that this controller did not start.
 	source, destination *host
-	// wave is nil unless the attempt is open and belongs to one.
-	wave *wave
-	slot slotState
+	schedule            wave.Attempt
 	// isReopened is set if the attempt has been final before.
 	isReopened bool
 }
@@ -60,7 +57,7 @@ func (a *attempt) getRecord() *record.Attempt {
 }
 
 func (c *Core) addAttempt(stored *record.Attempt) *attempt {
-	a := &attempt{Migration: stored.Migration, stored: stored}
+	a := &attempt{Migration: stored.Migration, stored: stored, schedule: wave.NewAttempt(stored)}
 	c.attempts[a.Id] = a
 	c.residentAttempts.Load(a.Sequence, a)
 	c.lastSequence = max(c.lastSequence, a.Sequence)
@@ -77,10 +74,7 @@ func (c *Core) openAttempt(v *vm, a *attempt) {
 	}
 	v.attempt = a
 	c.openAttempts.Set(a.Sequence, a)
-	if a.wave = c.getWave(a.DrainId); a.wave != nil {
-		a.wave.attempts.Set(a.Sequence, a)
-		c.setSlot(a, slotPreparing)
-	}
+	c.scheduler.OnAttemptOpened(&a.schedule, a.source.getSchedule(), a.destination.getSchedule())
 	c.updateIndexes(v)
 	c.vmQueue.Push(v)
 }
@@ -147,7 +141,7 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		if a.Result.ProtoReflect().SetUnknown(nil); a.Result.Metrics != nil {
 			a.Result.Metrics.ProtoReflect().SetUnknown(nil)
 		}
-		a.Result.Reason, a.Result.Destination = truncateReason(result.Reason), truncateReason(result.Destination)
+		a.Result.Reason, a.Result.Destination = text.TruncateReason(result.Reason), text.TruncateReason(result.Destination)
 		a.SentBytes = max(a.SentBytes, result.Metrics.GetSentBytes())
 		a.correctPause()
 		if !isFinal(a.State) {
@@ -192,7 +186,7 @@ func (c *Core) advanceAttempt(v *vm) {
 			a.stored.IsHeld, a.HoldNs, a.ForwardedCompletionCount = true, report.HoldNs, report.ForwardedCompletionCount
 		}
 	}
-	if c.canSupersedeAttempt(v) && c.getDrainingWave(v) != nil {
+	if c.canSupersedeAttempt(v) && c.scheduler.GetDrainingWave(&v.schedule) != nil {
 		c.supersedeAttempt(v)
 		return
 	}
@@ -215,15 +209,15 @@ func (c *Core) advanceAttempt(v *vm) {
 	a.State = ownership.GetOpenState(v.Vm, a.stored, a.source.getFacts(v), isSourceSettled)
 	if a.State != previousState && a.isInDoubt() {
 		c.config.Logger.Warn("a VM is paused by a handoff in doubt",
-			"vm", a.VmName, "migration_id", formatID(a.Id), "state", a.State.String())
+			"vm", a.VmName, "migration_id", text.FormatID(a.Id), "state", a.State.String())
 		// A source that merely has not answered yet has paused nothing.
 		if !isSourceSettled || !v.IsActive {
-			c.countLongPause(a)
+			c.scheduler.CountLongPause(&a.schedule)
 		}
 		// A new leader must show this even while the source is disconnected.
 		c.save(a.stored)
 	}
-	c.updateSlot(a)
+	c.scheduler.UpdateSlot(&a.schedule, c.hasTimedOut(a))
 }
 
 // advanceSource drives a source that has reported no result, and reports whether it never will.
@@ -329,10 +323,21 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 		v.Move = nil
 		c.reportIfLost(v, a) // The copy may have ended before the source's result came.
 	case v.IsActive:
-		c.config.Logger.Info("an attempt has failed", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", reason)
+		c.config.Logger.Info("an attempt has failed", "vm", a.VmName, "migration_id", text.FormatID(a.Id), "reason", reason)
 		c.recordMoveFailure(v, a)
 	default:
 		c.reportIfLost(v, a)
 	}
-	c.onAttemptClosed(v, a)
+	c.scheduler.OnAttemptClosed(&v.schedule, &a.schedule)
+}
+
+func (c *Core) requireBarrierCall(v *vm, a *attempt) *call {
+	return c.requireCall(v, callKey{host: a.source, kind: callReleaseBarrier, number: a.Id})
+}
+
+// newBarrierCommand states the pause time also as a delay, since a host's clock may differ from the leader's.
+func (c *Core) newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *nodepb.HostCommand {
+	return &nodepb.HostCommand{Body: &nodepb.HostCommand_ReleaseBarrier{
+		ReleaseBarrier: &nodepb.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs, DelayNs: max(0, pauseUnixNs-c.clock.Now().UnixNano())},
+	}}
 }

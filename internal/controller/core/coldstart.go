@@ -7,11 +7,14 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/text"
 
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 )
@@ -97,7 +100,7 @@ func (c *Core) advanceStart(v *vm) {
 	c.sendRequest(k, func() *nodepb.HostCommand {
 		for _, name := range start.RequiredHosts {
 			if c.hosts[name].IsConfirmedDown {
-				start.PresumedDownHosts = addItem(start.PresumedDownHosts, name)
+				start.PresumedDownHosts = sliceset.Add(start.PresumedDownHosts, name)
 				v.HasUnconfirmedCopy = true
 				c.save(v.Vm)
 			}
@@ -114,7 +117,7 @@ func (c *Core) advanceStart(v *vm) {
 func (c *Core) chooseStartTarget(v *vm) bool {
 	start := v.Start
 	if !c.isSchedulingEnabled {
-		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
+		c.scheduler.ParkUnplacedVM(&v.schedule, "the leader is waiting for the hosts to report")
 		return false
 	}
 	if !c.clock.IsDeadlineReached(v.retryTime) {
@@ -134,7 +137,7 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 	start.Target = c.issueGrant(v, target)
 	v.StartGrantNumber = start.Target.GrantNumber
 	if v.Owner != nil && !v.hasOwnerReportedEnd() {
-		start.RequiredHosts = addItem(start.RequiredHosts, v.Owner.Host)
+		start.RequiredHosts = sliceset.Add(start.RequiredHosts, v.Owner.Host)
 	}
 	// The next VM must see this one's memory as used.
 	c.updateIndexes(v)
@@ -172,8 +175,8 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 		return
 	}
 	for _, name := range reply.UnclearedHosts {
-		if validateName("host", name) == nil {
-			start.RequiredHosts = addItem(start.RequiredHosts, name)
+		if apicall.ValidateName("host", name) == nil {
+			start.RequiredHosts = sliceset.Add(start.RequiredHosts, name)
 		}
 	}
 	if len(start.RequiredHosts) > requiredCount {
@@ -187,14 +190,14 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 		// A repeated start whose copy has already run and ended is refused as stale.
 		c.skipUnusedGrant(start.Target.GrantNumber, v.disks)
 	}
-	c.failStart(v, fmt.Sprintf("the start on %s failed: %s", start.Target.Host, truncateReason(reply.Error)))
+	c.failStart(v, fmt.Sprintf("the start on %s failed: %s", start.Target.Host, text.TruncateReason(reply.Error)))
 }
 
 // failStart gives up the current target. The next try takes a new grant.
 func (c *Core) failStart(v *vm, reason string) {
 	start := v.Start
 	if start.Target != nil {
-		start.RequiredHosts = addItem(start.RequiredHosts, start.Target.Host)
+		start.RequiredHosts = sliceset.Add(start.RequiredHosts, start.Target.Host)
 		start.FailedHost, start.Target = start.Target.Host, nil
 	}
 	v.Reason = reason
@@ -223,7 +226,7 @@ func (v *vm) supersedePresumedDownCopies() {
 		v.StopScope = &record.StopScope{OtherHostsGrantNumber: v.StoppedGrantNumber}
 	}
 	for _, name := range v.Start.PresumedDownHosts {
-		v.StopScope.Hosts = addItem(v.StopScope.Hosts, name)
+		v.StopScope.Hosts = sliceset.Add(v.StopScope.Hosts, name)
 	}
 	v.StoppedGrantNumber = max(v.StoppedGrantNumber, v.LastGrantNumber-1)
 	v.StopScope.StoppedGrantNumber = v.StoppedGrantNumber

@@ -63,15 +63,7 @@ func (c *Core) SetEtcdMembers(names []string) {
 
 func (c *Core) queueQuorumDependents() {
 	c.queueCordonedHosts()
-	c.queueOpenWaves()
-}
-
-func (c *Core) queueOpenWaves() {
-	for _, w := range c.waves.Values() {
-		if w.EndUnixNs == 0 {
-			c.waveQueue.Push(w)
-		}
-	}
+	c.scheduler.QueueOpenWaves()
 }
 
 func (c *Core) queueCordonedHosts() {

@@ -23,6 +23,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
@@ -49,14 +50,6 @@ const (
 
 // Session identifies one stream of a node. It is never zero and never reused.
 type Session = writes.Session
-
-// Topic names the object that a waiting call depends on. One field is set.
-type Topic struct {
-	vmID, waveID uint64
-	host         string
-	isWarmup     bool
-	diskID       uint64
-}
 
 // Sink receives the core's effects. It must not call the core.
 type Sink interface {
@@ -113,7 +106,10 @@ type Core struct {
 
 	attemptLog
 	storageState
-	schedulerState
+	wave.Service
+	scheduler      *wave.Scheduler
+	hostsByMachine map[string][]*host
+	hostlessByName map[string]*host
 	surveyLimit
 	featureState
 	restoreState
@@ -146,7 +142,6 @@ type Core struct {
 // counts are kept current so that the cluster's status needs no scan.
 type counts struct {
 	connectedHosts, cordonedHosts, confirmedDownHosts int
-	occupiedSlots                                     int
 	vmsByState                                        [apiv1.VmState_VM_STATE_UNKNOWN + 1]int
 }
 
@@ -157,7 +152,7 @@ func (c *Core) Settle() {
 	for {
 		c.endGroup()
 		if !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.diskQueue.RunNext(c.reconcileDisk) &&
-			!c.hostQueue.RunNext(c.reconcileHost) && !c.waveQueue.RunNext(c.reconcileWave) {
+			!c.hostQueue.RunNext(c.reconcileHost) && !c.scheduler.ReconcileNext() {
 			return
 		}
 	}
@@ -210,14 +205,14 @@ func (c *Core) finishWarmup() {
 	c.isWarm = true
 	c.enableScheduling()
 	// The waves reserve their destinations before any waiting call can take that memory.
-	c.queueOpenWaves()
-	c.config.Sink.Notify(Topic{isWarmup: true})
+	c.scheduler.QueueOpenWaves()
+	c.config.Sink.Notify(Topic{IsWarmup: true})
 }
 
 func (c *Core) enableScheduling() {
 	if !c.isSchedulingEnabled {
 		c.isSchedulingEnabled = true
-		c.requeueUnplacedVMs()
+		c.scheduler.RequeueUnplacedVMs()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
@@ -57,12 +58,12 @@ func (c *Core) validateNewDiskName(name string) error {
 	if _, exists := c.disksByName.Get(name); exists {
 		return status.Errorf(codes.AlreadyExists, "disk %q already exists", name)
 	}
-	return validateName("disk", name)
+	return apicall.ValidateName("disk", name)
 }
 
 func (c *Core) validateNewDisk(name string, sizeBytes uint64) error {
 	if sizeBytes == 0 || sizeBytes%vdisk.BlockBytes != 0 || sizeBytes > maxDiskBytes {
-		return newInvalidError("disk %.100q has size_bytes %d, expected a multiple of %d from %d to %d",
+		return apicall.NewInvalidError("disk %.100q has size_bytes %d, expected a multiple of %d from %d to %d",
 			name, sizeBytes, vdisk.BlockBytes, vdisk.BlockBytes, uint64(maxDiskBytes))
 	}
 	if err := c.validateNewDiskName(name); err != nil {
@@ -116,7 +117,7 @@ func (c *Core) checkImportsComplete(disks ...*disk) error {
 			return err
 		}
 		if d.IsIncomplete {
-			return newStateError("the import of disk %q has not completed; wait for it, or repeat it with --overwrite", d.Name)
+			return apicall.NewStateError("the import of disk %q has not completed; wait for it, or repeat it with --overwrite", d.Name)
 		}
 	}
 	return nil

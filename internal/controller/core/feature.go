@@ -9,6 +9,8 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/pki"
@@ -27,7 +29,7 @@ type featureState struct {
 	// refusals has the cause for each node whose latest Hello was refused in this term.
 	refusals map[string]string
 	// guardedMembers have the unsaved changes of guardEndedMember.
-	guardedMembers []*waveHost
+	guardedMembers []*wave.Member
 }
 
 type controllerLink struct {
@@ -55,7 +57,7 @@ func (c *Core) checkFeature(f feature.Feature, action string) error {
 	if c.isFeatureEnabled(f) {
 		return nil
 	}
-	return newStateError("%s needs the feature %q; upgrade the controllers first, which `cluster status` names", action, f.Name)
+	return apicall.NewStateError("%s needs the feature %q; upgrade the controllers first, which `cluster status` names", action, f.Name)
 }
 
 func (h *host) supports(f feature.Feature) bool { return slices.Contains(h.Features, f.Name) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -26,10 +27,10 @@ func (c *Core) saveUEFIVariables(v *vm, h *host, report *nodepb.CopyReport) {
 func (c *Core) checkConsoleInput(v *vm, request *apiv1.ControlGuestRequest) error {
 	switch {
 	case len(request.ConsoleInput) > apiv1.MaxConsoleInputBytes:
-		return newInvalidError("console_input has %d bytes, expected at most %d", len(request.ConsoleInput), apiv1.MaxConsoleInputBytes)
+		return apicall.NewInvalidError("console_input has %d bytes, expected at most %d", len(request.ConsoleInput), apiv1.MaxConsoleInputBytes)
 	case request.Action != apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE:
 	case v.Spec.GetQemu() == nil:
-		return newStateError("VM %q is a stand-in VM, which has no console", v.Spec.Name)
+		return apicall.NewStateError("VM %q is a stand-in VM, which has no console", v.Spec.Name)
 	}
 	return nil
 }

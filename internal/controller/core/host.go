@@ -5,20 +5,19 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/text"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/rpc/nodepb"
 )
-
-// maxReasonBytes bounds a node's text in a record.
-const maxReasonBytes = 512
 
 type host struct {
 	*record.Host
@@ -47,7 +46,8 @@ type host struct {
 	vms []*vm
 	// unfencedVMs name it in UnfencedSources.
 	unfencedVMs []*vm
-	hostSchedule
+	schedule    wave.Host
+	hostMachine
 }
 
 func (h *host) isConnected() bool { return h.session != 0 }
@@ -70,7 +70,7 @@ func (c *Core) addHost(value *record.Host) *host {
 	if value.IsConfirmationRestored {
 		record.MarkRestored(value)
 	}
-	h := &host{Host: value}
+	h := c.newHost(value)
 	c.hosts[h.Name] = h
 	if !h.IsRemoved {
 		c.hostsByName.Load(h.Name, h)
@@ -83,10 +83,7 @@ func (c *Core) addHost(value *record.Host) *host {
 	if h.IsConfirmedDown {
 		c.counts.confirmedDownHosts++
 	}
-	if w := c.getWave(h.WaveId); w != nil {
-		w.hosts.Load(h.Name, h)
-		c.hostQueue.Push(h)
-	}
+	c.scheduler.LoadHost(&h.schedule)
 	return h
 }
 
@@ -110,7 +107,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress, Origin: hello.Origin, Networks: hello.Networks,
 		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
 		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Maintenance: h.Maintenance, Features: hello.Features,
-		KernelVersion: truncateReason(hello.KernelVersion), AgentVersion: truncateReason(hello.AgentVersion),
+		KernelVersion: text.TruncateReason(hello.KernelVersion), AgentVersion: text.TruncateReason(hello.AgentVersion),
 		HasOperatorCordon: h.HasOperatorCordon, HasFormerAddress: h.HasFormerAddress || h.HandoffAddress != "" && h.HandoffAddress != hello.HandoffAddress,
 		ReleaseMarkSequence: h.ReleaseMarkSequence,
 	}
@@ -125,7 +122,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
-		h.Host = updated
+		h.Host, h.schedule.Host = updated, updated
 		c.save(h.Host)
 	}
 	h.session, h.controller, h.connectTime = session, controller, c.clock.Now()
@@ -144,8 +141,9 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 		c.applyResult(h, result)
 		c.endGroup()
 	}
-	c.onHostConnected(h)
-	c.queueHostAndVMs(h)
+	c.indexMachine(h)
+	c.scheduler.OnHostConnected(&h.schedule)
+	c.scheduler.QueueHostAndVMs(&h.schedule)
 	c.endGroup()
 }
 
@@ -157,7 +155,7 @@ func (c *Core) DisconnectHost(name string) {
 	}
 	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
 		if v := cmp.Or(c.vms[vmID], c.unknownVMs[vmID]); v != nil {
-			v.reporters = removeItem(v.reporters, h)
+			v.reporters = sliceset.Remove(v.reporters, h)
 			c.vmQueue.Push(v)
 		}
 	}
@@ -168,21 +166,13 @@ func (c *Core) DisconnectHost(name string) {
 	h.releaseMark, h.isReleaseMarkPending = nil, false
 	h.disconnectTime = c.clock.Now()
 	c.counts.connectedHosts--
-	c.queueHostAndVMs(h)
+	c.scheduler.QueueHostAndVMs(&h.schedule)
 }
 
 // IsHostIdle reports whether no wave, attempt or command would wait for the connected host to reconnect.
 func (c *Core) IsHostIdle(name string) bool {
 	h := c.hosts[name]
-	return !h.IsCordoned && len(h.calls) == 0 && !slices.ContainsFunc(h.vms, (*vm).isDisrupted)
-}
-
-func (c *Core) queueHostAndVMs(h *host) {
-	c.updatePlacement(h)
-	c.hostQueue.Push(h)
-	for _, v := range h.vms {
-		c.vmQueue.Push(v)
-	}
+	return !h.IsCordoned && len(h.calls) == 0 && !slices.ContainsFunc(h.vms, func(v *vm) bool { return v.schedule.IsDisrupted() })
 }
 
 // HandleHostMessage applies a message of the host's current session.
@@ -202,7 +192,7 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 			answered.reply, answered.replyTime = body.Reply, c.clock.Now()
 			c.vmQueue.Push(answered.vm)
 		} else {
-			c.onHostReply(h, body.Reply)
+			c.scheduler.OnHostReply(&h.schedule, body.Reply)
 		}
 	}
 	// A later report replaces this one, and must not hide what it proves.
@@ -239,9 +229,9 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 		c.vmQueue.Push(v)
 	}
 	if isRetained {
-		v.reporters = addItem(v.reporters, h)
+		v.reporters = sliceset.Add(v.reporters, h)
 	} else {
-		v.reporters = removeItem(v.reporters, h)
+		v.reporters = sliceset.Remove(v.reporters, h)
 	}
 }
 
@@ -249,32 +239,11 @@ func (c *Core) describeVM(vmID uint64) string {
 	if v := c.vms[vmID]; v != nil {
 		return "VM " + v.Spec.Name
 	}
-	description := "the unknown VM " + formatID(vmID)
+	description := "the unknown VM " + text.FormatID(vmID)
 	if placeholder := c.unknownVMs[vmID]; placeholder != nil && placeholder.Reason != "" {
 		description += ", which cannot be adopted: " + placeholder.Reason
 	} else if placeholder != nil && placeholder.hasHeldCopy() {
-		description += fmt.Sprintf(", whose record on the host is damaged; `vm stop %s --force` ends it", formatID(vmID))
+		description += fmt.Sprintf(", whose record on the host is damaged; `vm stop %s --force` ends it", text.FormatID(vmID))
 	}
 	return description
-}
-
-func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
-
-func truncateReason(reason string) string {
-	return strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
-}
-
-func removeItem[T comparable](items []T, item T) []T {
-	if index := slices.Index(items, item); index >= 0 {
-		return slices.Delete(items, index, index+1)
-	}
-	return items
-}
-
-// addItem appends item unless items has it.
-func addItem[T comparable](items []T, item T) []T {
-	if slices.Contains(items, item) {
-		return items
-	}
-	return append(items, item)
 }

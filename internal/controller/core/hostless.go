@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/origin"
 )
@@ -37,14 +39,14 @@ func (c *Core) refreshNode(name string) {
 func (c *Core) getOrAddHostless(name string) *host {
 	h := c.hostlessByName[name]
 	if h == nil {
-		h = &host{Host: &record.Host{Name: name, Labels: map[string]string{poolLabel: hostlessPool}}}
+		h = c.newHost(&record.Host{Name: name, Labels: map[string]string{wave.PoolLabel: hostlessPool}})
 		h.isHostless, c.hostlessByName[name] = true, h
 	}
 	return h
 }
 
 // loadHostless returns the host of a member with a machine. Its latest wave has its state.
-func (c *Core) loadHostless(w *wave, stored *record.WaveHost) *host {
+func (c *Core) loadHostless(w *wave.Wave, stored *record.WaveHost) *host {
 	h := c.getOrAddHostless(stored.Host.Name)
 	isInWave := stored.Host.Phase < hostDone
 	if isInWave || h.WaveId == 0 && (h.hostlessRecord == nil || h.hostlessRecord.Host.EndUnixNs < stored.Host.EndUnixNs) {
@@ -52,7 +54,7 @@ func (c *Core) loadHostless(w *wave, stored *record.WaveHost) *host {
 	}
 	if isInWave {
 		h.WaveId = w.Id
-		w.hosts.Set(h.Name, h)
+		c.scheduler.LoadHost(&h.schedule)
 	}
 	return h
 }
@@ -78,7 +80,7 @@ func (c *Core) refreshHostless(h *host) {
 	} else {
 		h.session, h.disconnectTime = 0, c.clock.Now()
 	}
-	c.queueHostAndVMs(h)
+	c.scheduler.QueueHostAndVMs(&h.schedule)
 }
 
 // indexHostless follows the loading of store nodes, from which hostless hosts have their machines.
@@ -93,7 +95,7 @@ func (c *Core) saveHost(h *host) {
 	switch stored := h.hostlessRecord; {
 	case !h.isHostless:
 		c.save(h.Host)
-	case stored != nil && c.getWave(stored.WaveId) != nil:
+	case stored != nil && c.scheduler.GetWave(stored.WaveId) != nil:
 		stored.Machine = &record.HostlessMachine{IsCordoned: h.IsCordoned, Maintenance: h.Maintenance}
 		c.save(stored)
 	}
@@ -113,11 +115,11 @@ func (c *Core) findMachines(names []string) ([]*host, error) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if !isNode(name) {
 			_, err := c.findHost(name)
-			return nil, cmp.Or(err, newInvalidError("%s is a host, and cannot be in one list with store nodes or controllers", name))
+			return nil, cmp.Or(err, apicall.NewInvalidError("%s is a host, and cannot be in one list with store nodes or controllers", name))
 		}
 		h := c.getOrAddHostless(name)
 		c.refreshHostless(h)
-		c.updatePlacement(h)
+		c.scheduler.UpdatePlacement(&h.schedule)
 		machines = append(machines, h)
 	}
 	return machines, nil
@@ -130,11 +132,11 @@ func (c *Core) checkHostless(machines []*host) error {
 			continue
 		}
 		if h.getMachineID() == "" {
-			return newStateError("%s has reported no machine id; upgrade it first", h.Name)
+			return apicall.NewStateError("%s has reported no machine id; upgrade it first", h.Name)
 		}
 		for _, other := range c.hostsByMachine[h.getMachineID()] {
 			if other != h && origin.IsSameMachine(h.Origin, other.Origin) && (other.occupiesMachine() || slices.Contains(machines[:index], other)) {
-				return newStateError("%s shares its machine with %s; a wave over %s alone covers both", h.Name, other.Name, other.Name)
+				return apicall.NewStateError("%s shares its machine with %s; a wave over %s alone covers both", h.Name, other.Name, other.Name)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/text"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
@@ -47,7 +48,7 @@ func (c *Core) AdmitHost(name string, hello *nodepb.HostHello) (*nodepb.CheckBoo
 		return &nodepb.CheckBoot{BootId: h.BootId, RuntimeDirectory: cmp.Or(h.Origin, hello.Origin).Directory}, nil
 	case check.RemainingProcess != "":
 		return nil, fmt.Errorf("host %s has a new runtime directory, but its earlier boot still has %s; start the agent with the earlier directory, or end that process",
-			name, truncateReason(check.RemainingProcess))
+			name, text.TruncateReason(check.RemainingProcess))
 	}
 	return nil, nil
 }

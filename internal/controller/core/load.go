@@ -10,8 +10,8 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"drainless/internal/controller/core/placement"
 	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/pki"
@@ -35,7 +35,8 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		clock:           timers.NewClock(now),
 		writes:          writes.NewGroup(config.Sink),
 		storageState:    newStorageState(len(diskRecords)),
-		schedulerState:  newSchedulerState(),
+		hostsByMachine:  map[string][]*host{},
+		hostlessByName:  map[string]*host{},
 		featureState:    newFeatureState(records),
 		restoreState:    restoreState{unknownVMsByDisk: map[uint64][]uint64{}},
 		processRefusals: map[pki.Identity]processRefusal{},
@@ -47,10 +48,14 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		// A reply to a command of an earlier term must match no call of this one.
 		lastCommandID: config.Random.Uint64() >> 1,
 	}
-	c.fleet = placement.NewFleet(c.getRestrictions)
+	c.scheduler = wave.NewScheduler(wave.Config{
+		Environment: waveEnvironment{c}, Clock: c.clock, Writes: c.writes, Logger: config.Logger,
+		CheckHandoffOptions: config.CheckHandoffOptions, MaxMigrations: config.MaxMigrations, UnreachableDelay: unreachableDelay,
+	})
+	c.Service = c.scheduler.GetService()
 	c.loadControllers(records)
 	for _, value := range selectRecords[*record.Wave](records) {
-		c.addWave(value)
+		c.scheduler.AddWave(value)
 	}
 	for _, value := range selectRecords[*record.Host](records) {
 		c.addHost(value)
@@ -106,7 +111,7 @@ func (c *Core) Start(now time.Time) {
 	c.startTime = now
 	c.indexHostless()
 	for _, a := range c.residentAttempts.Values() {
-		c.watchDiskImpact(a)
+		c.scheduler.WatchDiskImpact(&a.schedule)
 	}
 	c.StartWarmup()
 }

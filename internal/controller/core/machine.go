@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/text"
+	"drainless/internal/controller/core/wave"
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
 )
@@ -32,7 +35,7 @@ func (c *Core) indexMachine(h *host) {
 		return
 	}
 	for _, key := range h.machineKeys {
-		c.hostsByMachine[key] = removeItem(c.hostsByMachine[key], h)
+		c.hostsByMachine[key] = sliceset.Remove(c.hostsByMachine[key], h)
 	}
 	h.machineKeys = keys
 	for _, key := range keys {
@@ -133,7 +136,7 @@ func (c *Core) listMachineNodes(h *host) (stores, controllers []string) {
 // isReleased reports whether the host, which may be nil, was reported safe and may go down at any time.
 func (h *host) isReleased() bool {
 	return h != nil && h.IsCordoned && h.Maintenance != nil &&
-		(h.BootId == h.Maintenance.ReleasedBootId || h.hasOpenHook() || h.Maintenance.AwaitsAcknowledgement || h.waveHost != nil && h.waveHost.Phase >= hostSafe)
+		(h.BootId == h.Maintenance.ReleasedBootId || h.hasOpenHook() || h.Maintenance.AwaitsAcknowledgement || h.schedule.GetMember() != nil && h.schedule.GetMember().Phase >= hostSafe)
 }
 
 // isMachineReleased reports whether a machine may go down at any time.
@@ -176,9 +179,9 @@ func (c *Core) isMachineUnderMaintenance(machine *nodepb.Origin) bool {
 	if !h.isReleased() {
 		return false
 	}
-	timeout := defaultPatchTimeout
-	if h.waveHost != nil {
-		timeout = time.Duration(h.waveHost.wave.patch.PatchTimeoutNs)
+	timeout := wave.DefaultPatchTimeout
+	if h.schedule.GetMember() != nil {
+		timeout = time.Duration(h.schedule.GetMember().GetWave().GetPolicy().PatchTimeoutNs)
 	}
 	return c.clock.Now().Sub(time.Unix(0, h.Maintenance.ReleaseUnixNs)) < timeout
 }
@@ -215,7 +218,7 @@ func (c *Core) findLayoutCause(h *host) string {
 	names, requiredCount := c.getControllerQuorum()
 	controllers = slices.DeleteFunc(controllers, func(name string) bool { return !slices.Contains(names, name) })
 	if len(controllers) > 1 && len(names)-len(controllers) < requiredCount {
-		return fmt.Sprintf("its machine also runs %s, and the cluster needs %d of its %d controllers", describeNames("controller", controllers, len(controllers)), requiredCount, len(names))
+		return fmt.Sprintf("its machine also runs %s, and the cluster needs %d of its %d controllers", text.DescribeNames("controller", controllers, len(controllers)), requiredCount, len(names))
 	}
 	return ""
 }
@@ -236,7 +239,7 @@ func (c *Core) needsOperatorForMachine(h *host) bool {
 	if len(controllers) > 0 && !c.hasSpareController() {
 		return true
 	}
-	return len(c.listOpenPatchWaves()) == 0 && c.findMachineCause(h, func(*nodepb.Origin) bool { return false }) == ""
+	return len(c.scheduler.ListOpenPatchWaves()) == 0 && c.findMachineCause(h, func(*nodepb.Origin) bool { return false }) == ""
 }
 
 // findAbsentNode says which other node of the host's machine has not returned, or returns "".

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"drainless/internal/controller/core/text"
 	"drainless/internal/controller/record"
 )
 
@@ -18,25 +19,16 @@ func (c *Core) editMaintenance(h *host) *record.HostMaintenance {
 	return h.Maintenance
 }
 
-// getReleasingMember returns the host's entry in the last wave that reported it safe, or nil.
-func (c *Core) getReleasingMember(h *host) *waveHost {
-	w := c.getWave(h.Maintenance.GetWaveId())
-	if w == nil || w.patch == nil {
-		return nil
-	}
-	member, _ := w.patch.members.Get(h.Name)
-	return member
-}
-
 // releaseMachine records that the host's current boot may end at any time.
 func (c *Core) releaseMachine(h *host) {
 	maintenance := c.editMaintenance(h)
 	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs = h.BootId, c.clock.Now().UnixNano()
-	if member := h.waveHost; member != nil {
-		maintenance.WaveId, maintenance.IsProven, member.stored.SafeBootId = member.wave.Id, false, h.BootId
+	if member := h.schedule.GetMember(); member != nil {
+		maintenance.WaveId, maintenance.IsProven = member.GetWave().Id, false
+		member.SetSafeBoot(h.BootId)
 		maintenance.HookBootId, maintenance.MayHaveOrderedReboot, maintenance.HookEndUnixNs = 0, false, 0
 		maintenance.AwaitsAcknowledgement = false
-		if !member.wave.patch.SkipsReboot {
+		if !member.GetWave().GetPolicy().SkipsReboot {
 			maintenance.PendingBootId = h.BootId
 		}
 	}
@@ -79,18 +71,18 @@ func (c *Core) describeOpenHook(h *host) string {
 // findRebootCause returns why the host may be rebooted at any time, or "". Such a host is cordoned,
 // and stays so until this cause has ended or an operator forces it.
 func (c *Core) findRebootCause(h *host) string {
-	switch member := h.waveHost; {
+	switch member := h.schedule.GetMember(); {
 	case c.describeMachineHook(h) != "":
 		return c.describeMachineHook(h)
-	case member.awaitsPatch():
-		return fmt.Sprintf("wave %s has reported it safe, and its patch is not acknowledged", formatID(member.wave.Id))
+	case member.AwaitsPatch():
+		return fmt.Sprintf("wave %s has reported it safe, and its patch is not acknowledged", text.FormatID(member.GetWave().Id))
 	case h.isSecondRebootPending():
 		return describeSecondReboot(h.Name)
 	case h.isRebootPending():
-		return fmt.Sprintf("wave %s has released it for a reboot, and it has not rebooted since", formatID(h.Maintenance.WaveId))
+		return fmt.Sprintf("wave %s has released it for a reboot, and it has not rebooted since", text.FormatID(h.Maintenance.WaveId))
 	case h.Maintenance.GetAwaitsAcknowledgement():
 		return fmt.Sprintf("wave %s has reported it safe, and its reboot may have been a crash during the patch; once no patch runs, run `wave acknowledge %s`",
-			formatID(h.Maintenance.WaveId), h.Name)
+			text.FormatID(h.Maintenance.WaveId), h.Name)
 	}
 	return ""
 }

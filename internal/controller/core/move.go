@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"drainless/internal/controller/core/wave"
+
 	apiv1 "drainless/api/v1"
 )
 
@@ -18,7 +20,7 @@ const (
 // advanceMove starts the next attempt of an operator's request to move the VM.
 func (c *Core) advanceMove(v *vm) {
 	if !c.isSchedulingEnabled {
-		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
+		c.scheduler.ParkUnplacedVM(&v.schedule, "the leader is waiting for the hosts to report")
 		return
 	}
 	if !c.clock.IsDeadlineReached(v.retryTime) {
@@ -48,7 +50,7 @@ func (c *Core) advanceMove(v *vm) {
 
 func (c *Core) recordMoveFailure(v *vm, failed *attempt) {
 	v.Reason = fmt.Sprintf("the attempt to move to %s failed: %s", failed.Destination, failed.Reason)
-	v.retryTime = c.clock.Now().Add(c.getBackoff(v.FailedAttemptCount, maxAttemptBackoff))
+	v.retryTime = c.clock.Now().Add(c.getBackoff(v.FailedAttemptCount, wave.MaxAttemptBackoff))
 	v.FailedAttemptCount++
 	if move := v.Move; move != nil {
 		willRepeat := failed.Result.GetIsFailurePermanent() && (move.Destination != "" || failed.Result.FailureSide == apiv1.FailureSide_FAILURE_SIDE_SOURCE)
@@ -56,4 +58,17 @@ func (c *Core) recordMoveFailure(v *vm, failed *attempt) {
 			v.Move = nil
 		}
 	}
+}
+
+// chooseHost returns requestedName if it is set and can take the VM, and otherwise the best host that can.
+func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string) (*host, error) {
+	var requested *host
+	if requestedName != "" {
+		requested = c.getOrAddHost(requestedName)
+	}
+	chosen, err := c.scheduler.ChooseHost(&v.schedule, requested.getSchedule(), avoidedNames)
+	if err != nil {
+		return nil, err
+	}
+	return unwrapHost(chosen), nil
 }

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"drainless/internal/controller/core/text"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -8,18 +10,18 @@ import (
 // a nodepb.ReleaseMark before the release, and reports it to every leader until its boot ends.
 
 // requireReleaseMark precedes the release of member, and reports whether that may proceed.
-func (c *Core) requireReleaseMark(member *waveHost) bool {
-	if member.wave.patch.SkipsReboot {
+func (c *Core) requireReleaseMark(member *wave.Member) bool {
+	if member.GetWave().GetPolicy().SkipsReboot {
 		return true
 	}
-	c.setReleaseMark(member.host, member.wave.Id)
-	return !member.host.isReleaseMarkPending
+	c.setReleaseMark(unwrapHost(member.GetHost()), member.GetWave().Id)
+	return !unwrapHost(member.GetHost()).isReleaseMarkPending
 }
 
 // updateReleaseMark clears the mark once no wave may reboot the host, and renews it in a boot that has begun during a patch.
 func (c *Core) updateReleaseMark(h *host) {
-	switch member := h.waveHost; {
-	case member != nil && member.Phase == hostDraining && member.wave.Id == h.releaseMark.GetWaveId() &&
+	switch member := h.schedule.GetMember(); {
+	case member != nil && member.Phase == hostDraining && member.GetWave().Id == h.releaseMark.GetWaveId() &&
 		c.findGuestCause(h) == nil && c.findReleaseCause(h) == "":
 		// The mark is from requireReleaseMark, and the release waits only for its round trip.
 	case h.isRebootPending() || h.awaitsAcknowledgement() || h.hasOpenHook() && h.Maintenance.PendingBootId != 0:
@@ -60,17 +62,17 @@ func (c *Core) applyReleaseMark(h *host, mark *nodepb.ReleaseMark) {
 	if mark.WaveId == 0 {
 		return
 	}
-	c.config.Logger.Warn("cordoning a host whose release for a reboot the records lack", "host", h.Name, "wave_id", formatID(mark.WaveId))
-	maintenance, member := c.editMaintenance(h), h.waveHost
+	c.config.Logger.Warn("cordoning a host whose release for a reboot the records lack", "host", h.Name, "wave_id", text.FormatID(mark.WaveId))
+	maintenance, member := c.editMaintenance(h), h.schedule.GetMember()
 	if member == nil || member.Phase < hostSafe {
 		maintenance.WaveId = mark.WaveId
 	}
 	maintenance.ReleasedBootId, maintenance.ReleaseUnixNs, maintenance.HookBootId = h.BootId, c.clock.Now().UnixNano(), 0
 	if mark.HookClaimId != 0 {
-		maintenance.HookClaimId, maintenance.HookRunner = mark.HookClaimId, truncateReason(mark.HookRunner)
+		maintenance.HookClaimId, maintenance.HookRunner = mark.HookClaimId, text.TruncateReason(mark.HookRunner)
 	}
 	// An operator who resumes a restored wave states that it has ordered no reboot.
-	if member == nil || member.wave.Id != mark.WaveId || member.wave.stored.State != waveHalted {
+	if member == nil || member.GetWave().Id != mark.WaveId || member.GetWave().GetRecord().State != apiv1.WaveState_WAVE_STATE_HALTED {
 		maintenance.MayHaveOrderedReboot = true
 	}
 	c.setPendingBoot(h, h.BootId)

@@ -8,6 +8,7 @@ import (
 
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/core/text"
 	"drainless/internal/controller/record"
 )
 
@@ -176,7 +177,7 @@ func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
 	if !h.IsConfirmedDown || h.isConfirmedInTerm && !isOtherBoot {
 		return
 	}
-	c.config.Logger.Warn("a host that was confirmed down has a grant that the confirmation does not cover", "host", h.Name, "boot_id", formatID(bootID))
+	c.config.Logger.Warn("a host that was confirmed down has a grant that the confirmation does not cover", "host", h.Name, "boot_id", text.FormatID(bootID))
 	if isOtherBoot {
 		h.BootId = 0 // The recorded boot has ended, and no longer keeps its successor out.
 	}
@@ -184,7 +185,7 @@ func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
 	updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
 	c.hostsByName.Set(h.Name, h)
 	c.save(h.Host)
-	c.queueHostAndVMs(h)
+	c.scheduler.QueueHostAndVMs(&h.schedule)
 }
 
 // noteNodeTerm handles the highest term that a node enforces. No new term could exceed one that is ahead of the

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/rpc/vdisk"
@@ -161,7 +162,7 @@ func (c *Core) checkGeneration(d *disk) error {
 	case wait != "" && !c.isWarm:
 		return newSurveyPendingError(d)
 	case wait != "":
-		return newStateError("%s", wait)
+		return apicall.NewStateError("%s", wait)
 	case d.isProvisional:
 		c.distrustRecords(d)
 	}
@@ -177,7 +178,7 @@ func newSurveyPendingError(d *disk) error {
 func (c *Core) checkDiskGrants(d *disk, check grantCheck) error {
 	switch {
 	case d.IsDeleted() && check.coverage > segments.NoQuorum:
-		return newStateError("%s", d.DescribeWait())
+		return apicall.NewStateError("%s", d.DescribeWait())
 	case d.IsDeleted() || d.isAccounted() && d.accountedCoverage >= check.coverage:
 		return nil
 	}
@@ -225,11 +226,11 @@ func (c *Core) checkAvailableCoverage(d *disk, check grantCheck) (segments.Cover
 		return 0, newSurveyPendingError(d)
 	case check.coverage == segments.NoQuorum:
 		if name := d.FindAbsentVoter(); name != "" && d.IsRestored {
-			return 0, newStateError("the records were restored, and only its replicas know who uses disk %q: no segment has a quorum; start store node %s, or run `store confirm-down %[2]s`", d.Name, name)
+			return 0, apicall.NewStateError("the records were restored, and only its replicas know who uses disk %q: no segment has a quorum; start store node %s, or run `store confirm-down %[2]s`", d.Name, name)
 		}
 		return segments.NoQuorum, nil
 	}
-	return 0, newStateError("only a quorum of its replicas knows who uses disk %q, and %s; %s", d.Name, cmp.Or(d.DescribeWait(), "too few of them vote"), diskWaitRemedy)
+	return 0, apicall.NewStateError("only a quorum of its replicas knows who uses disk %q, and %s; %s", d.Name, cmp.Or(d.DescribeWait(), "too few of them vote"), diskWaitRemedy)
 }
 
 // isExpectingQuorum reports whether the replicas of d that lack a quorum now are likely to have one soon.
@@ -270,7 +271,7 @@ func (c *Core) sendHolderSurvey(d *disk, clearedScope holderScope) {
 		}
 		d.lastSurvey, d.openSurvey = started, nil
 		if started.Survey, started.endTime = survey, c.clock.Now(); err != nil {
-			started.err = newStateError("only its replicas know who uses disk %q: %v", d.Name, err)
+			started.err = apicall.NewStateError("only its replicas know who uses disk %q: %v", d.Name, err)
 		} else {
 			c.applyImportState(d, survey)
 			c.applySurvey(d, survey)
@@ -344,7 +345,7 @@ func (c *Core) checkHolders(d *disk, survey *segments.Survey) (holderScope, erro
 	for _, grant := range survey.Grants {
 		isOlderThanOwner := d.vm != nil && d.vm.IsActive && grant.Number <= d.vm.Owner.GrantNumber
 		// An operator, whose name is not that of a host, runs no VM.
-		if !d.needsHolders(survey) || isOlderThanOwner || validateName("host", grant.Host) != nil {
+		if !d.needsHolders(survey) || isOlderThanOwner || apicall.ValidateName("host", grant.Host) != nil {
 			continue
 		}
 		h := c.getOrAddHost(grant.Host)
@@ -356,7 +357,7 @@ func (c *Core) checkHolders(d *disk, survey *segments.Survey) (holderScope, erro
 		}
 		for vmID, report := range h.reports {
 			if placeholder := c.unknownVMs[vmID]; placeholder != nil && !placeholder.hasShownGrant && hasCopy(report) {
-				unknownUse = newStateError("%s has a grant of the disk, and a VM that has no record; `host show %[1]s` follows its adoption", h.Name)
+				unknownUse = apicall.NewStateError("%s has a grant of the disk, and a VM that has no record; `host show %[1]s` follows its adoption", h.Name)
 			}
 		}
 	}
@@ -368,11 +369,11 @@ func (c *Core) checkHolders(d *disk, survey *segments.Survey) (holderScope, erro
 
 func checkHolderAnswer(d *disk, h *host) error {
 	if !h.isConnected() && !h.IsConfirmedDown {
-		return newStateError("%s has a grant of the disk and might use it; %s", h.Name, describeReturnOrConfirmation(h.Name))
+		return apicall.NewStateError("%s has a grant of the disk and might use it; %s", h.Name, describeReturnOrConfirmation(h.Name))
 	}
 	if d.vm != nil {
 		if report := h.reports[d.vm.Spec.Id]; hasCopy(report) && report.GrantNumber > d.getRecordedGrantNumber() {
-			return newStateError("%s has a grant of the disk, and a copy of the VM that has neither ended nor become its owner", h.Name)
+			return apicall.NewStateError("%s has a grant of the disk, and a copy of the VM that has neither ended nor become its owner", h.Name)
 		}
 	}
 	return nil
@@ -384,7 +385,7 @@ func (c *Core) checkUnknownVMs(diskID uint64, minGrantNumber uint32) error {
 		if placeholder := c.unknownVMs[vmID]; placeholder != nil {
 			for _, h := range placeholder.reporters {
 				if report := h.reports[vmID]; hasCopy(report) && report.GrantNumber >= minGrantNumber {
-					return newStateError("%s has a grant of the disk, and a VM that has no record: %s", h.Name, c.describeVM(vmID))
+					return apicall.NewStateError("%s has a grant of the disk, and a VM that has no record: %s", h.Name, c.describeVM(vmID))
 				}
 			}
 		}

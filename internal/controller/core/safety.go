@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"drainless/internal/controller/core/text"
 )
 
 // reconcileHost releases a host of a drain or a wave once nothing depends on its machine.
 func (c *Core) reconcileHost(h *host) {
-	c.updatePlacement(h)
+	c.scheduler.UpdatePlacement(&h.schedule)
 	c.updateReleaseMark(h)
 	if !h.IsCordoned || len(h.vms) > 0 || !h.isConnected() && !h.IsConfirmedDown || h.IsRemoved {
 		return
@@ -24,14 +26,8 @@ func (c *Core) reconcileHost(h *host) {
 		}
 		return
 	}
-	c.config.Sink.Notify(Topic{host: h.Name})
-	if h.waveHost != nil {
-		c.noteHostSafe(h.waveHost)
-	} else if w := c.getWave(h.WaveId); w != nil {
-		w.EmptiedHostCount++
-		c.releaseMachine(h)
-		c.setWave(h, nil)
-	}
+	c.config.Sink.Notify(Topic{Host: h.Name})
+	c.scheduler.OnHostSafe(&h.schedule)
 }
 
 // findUnsafeCause returns nil if the host is safe to reboot, and otherwise a function that describes why not.
@@ -42,16 +38,16 @@ func (c *Core) findUnsafeCause(h *host) func() string {
 		return describe
 	}
 	cause := c.findReleaseCause(h)
-	switch member := h.waveHost; {
+	switch member := h.schedule.GetMember(); {
 	case cause != "":
-	case member != nil && member.isReturning():
-		cause = fmt.Sprintf("it is patched, and wave %s is about to return it to service", formatID(h.WaveId))
+	case member != nil && member.IsReturning():
+		cause = fmt.Sprintf("it is patched, and wave %s is about to return it to service", text.FormatID(h.WaveId))
 	case h.isReleased() && h.BootId == h.Maintenance.ReleasedBootId:
 		return nil
 	case h.hasOpenHook():
 		cause = "it has rebooted, and " + c.describeOpenHook(h)
 	case h.WaveId != 0:
-		cause = fmt.Sprintf("wave or drain %s has not released it yet", formatID(h.WaveId))
+		cause = fmt.Sprintf("wave or drain %s has not released it yet", text.FormatID(h.WaveId))
 	case c.needsRelease(h):
 		cause = fmt.Sprintf("its machine also runs a store node or a controller, so only a wave or `host drain %s` releases it", h.Name)
 	default:
@@ -66,25 +62,10 @@ func (c *Core) needsRelease(h *host) bool {
 	return len(stores)+len(controllers) > 0
 }
 
-// isReturning reports whether the wave may uncordon the host without waiting for another reboot or acknowledgement.
-func (m *waveHost) isReturning() bool {
-	isPatched := m.Phase == hostChecking || m.Phase == hostSafe && !m.wave.patch.NeedsAcknowledgement
-	return isPatched && !m.host.isRebootPending()
-}
-
 // findReleaseCause returns why an empty host may not be patched or rebooted yet, or "".
 func (c *Core) findReleaseCause(h *host) string {
-	if member := h.waveHost; member != nil && (member.Phase == hostDraining || member.Phase == hostSafe) {
-		switch w := member.wave; {
-		case w.stored.State == waveHalted:
-			return "its wave has halted"
-		case w.patch.silentHost != nil:
-			return "its wave is " + w.patch.describeSilentHost()
-		case member.Stage == w.stored.StageNumber && len(w.patch.gatingHosts) > 0:
-			return "its stage is " + w.patch.describeMissingProofs(w.patch.gatingHosts)
-		case c.findEarlierPatch(h) != "":
-			return "an earlier patch has not ended: " + c.findEarlierPatch(h)
-		}
+	if cause := h.schedule.FindWaveCause(); cause != "" {
+		return cause
 	}
 	if agent := c.findJoinedAgent(h); agent != nil {
 		return fmt.Sprintf("its machine now also runs host %s; a wave over %[1]s covers both", agent.Name)

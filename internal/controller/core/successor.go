@@ -16,7 +16,7 @@ func (h *host) hasConnectedAgent() bool { return h.isConnected() && !h.isHostles
 
 // awaitsAcknowledgement reports whether an operator's tool may be patching h without a claim.
 func (h *host) awaitsAcknowledgement() bool {
-	return h.Maintenance.GetAwaitsAcknowledgement() || h.Maintenance != nil && h.waveHost.awaitsPatch() && !h.waveHost.wave.patch.SkipsReboot
+	return h.Maintenance.GetAwaitsAcknowledgement() || h.Maintenance != nil && h.schedule.GetMember().AwaitsPatch() && !h.schedule.GetMember().GetWave().GetPolicy().SkipsReboot
 }
 
 // isJoining reports whether hello adds h to the inventory, or gives its unused name to another machine.

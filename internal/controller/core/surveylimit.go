@@ -3,6 +3,9 @@ package core
 import (
 	"slices"
 	"time"
+
+	"drainless/internal/controller/core/wave"
+	"drainless/internal/platform/sliceset"
 )
 
 const (
@@ -16,22 +19,22 @@ const (
 // surveyLimit is the part of Core that counts the segments of the open holder surveys.
 type surveyLimit struct {
 	surveyedSegmentCount int
-	surveyLimitedWaves   []*wave
+	surveyLimitedWaves   []*wave.Wave
 }
 
 // waitForSurveySlot reports whether w must wait for the end of a survey before it moves v.
-func (c *Core) waitForSurveySlot(w *wave, v *vm) bool {
+func (c *Core) waitForSurveySlot(w *wave.Wave, v *vm) bool {
 	if c.surveyedSegmentCount < maxSurveyedSegmentCount || !slices.ContainsFunc(v.disks, func(d *disk) bool { return !d.isAccounted() }) {
 		return false
 	}
-	c.surveyLimitedWaves = addItem(c.surveyLimitedWaves, w)
+	c.surveyLimitedWaves = sliceset.Add(c.surveyLimitedWaves, w)
 	return true
 }
 
 func (c *Core) releaseSurveySlots(segmentCount int) {
 	c.surveyedSegmentCount -= segmentCount
 	for _, w := range c.surveyLimitedWaves {
-		c.waveQueue.Push(w)
+		c.scheduler.Queue(w)
 	}
 	c.surveyLimitedWaves = nil
 }
@@ -44,8 +47,8 @@ func (d *disk) hasSurveyForWave(now time.Time) bool {
 // getHolderRetryInterval returns when v repeats checkGrants, if no survey of its disks ends earlier.
 func (c *Core) getHolderRetryInterval(v *vm) time.Duration {
 	if v.IsActive && v.Stop == nil && v.Move == nil {
-		if w := c.getDrainingWave(v); w != nil {
-			return blockedStartInterval * time.Duration(1+w.hosts.Len()/hostsPerRetryInterval)
+		if w := c.scheduler.GetDrainingWave(&v.schedule); w != nil {
+			return blockedStartInterval * time.Duration(1+w.CountHosts()/hostsPerRetryInterval)
 		}
 	}
 	return blockedStartInterval

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 )
@@ -29,13 +30,13 @@ func alignArrival(v *record.Vm, a *record.Attempt) {
 }
 
 // upgradeWaveHost adds what a leader of release 58714f6 does not record, or drops at a host's Hello.
-func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
+func upgradeWaveHost(w *wave.Wave, stored *record.WaveHost, h *host) {
 	member := stored.Host
 	if member.Stage == 0 && member.Phase > hostQueued && member.Phase <= hostDone {
-		member.Stage = w.stored.StageNumber
+		member.Stage = w.GetRecord().StageNumber
 	}
 	if member.Phase == hostDone {
-		member.Proof = cmp.Or(member.Proof, proofPending)
+		member.Proof = cmp.Or(member.Proof, apiv1.WaveHostProof_WAVE_HOST_PROOF_PENDING)
 	}
 	isReleased := member.Phase >= hostSafe && member.Phase <= hostChecking
 	if !isReleased && (h.Maintenance != nil || !h.IsCordoned || member.Phase == hostDone || stored.SafeBootId != h.BootId) {
@@ -43,9 +44,9 @@ func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
 	}
 	h.Maintenance = cmp.Or(h.Maintenance, &record.HostMaintenance{ReleasedBootId: stored.SafeBootId, ReleaseUnixNs: member.SafeUnixNs})
 	h.Maintenance.WaveId = w.Id
-	if !w.patch.SkipsReboot {
+	if !w.GetPolicy().SkipsReboot {
 		h.Maintenance.PendingBootId = stored.SafeBootId
-		h.Maintenance.MayHaveOrderedReboot = h.Maintenance.MayHaveOrderedReboot || member.Phase == hostChecking && w.patch.NeedsAcknowledgement
+		h.Maintenance.MayHaveOrderedReboot = h.Maintenance.MayHaveOrderedReboot || member.Phase == hostChecking && w.GetPolicy().NeedsAcknowledgement
 	}
 	if member.Phase == hostPatching {
 		h.Maintenance.HookClaimId = stored.ClaimId
@@ -56,13 +57,13 @@ func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
 
 // guardEndedMember assumes the worst of what an earlier release does not record about a host that has left its
 // wave unpatched: that an operator has cordoned it since, and that its hook has ordered a reboot.
-func (c *Core) guardEndedMember(member *waveHost) {
-	h := member.host
+func (c *Core) guardEndedMember(member *wave.Member) {
+	h := unwrapHost(member.GetHost())
 	if c.isFeatureEnabled(feature.SafetyRecords) || member.Phase <= hostDone || !h.IsCordoned {
 		return
 	}
-	member.stored.StaysCordoned = true
-	if member.stored.ClaimId != 0 && h.isRebootPending() && h.Maintenance.WaveId == member.wave.Id {
+	member.GetRecord().StaysCordoned = true
+	if member.GetRecord().ClaimId != 0 && h.isRebootPending() && h.Maintenance.WaveId == member.GetWave().Id {
 		h.Maintenance.MayHaveOrderedReboot = true
 	}
 	c.guardedMembers = append(c.guardedMembers, member)
@@ -71,10 +72,10 @@ func (c *Core) guardEndedMember(member *waveHost) {
 // saveGuardedMembers precedes the write of feature.SafetyRecords, after which no leader repeats guardEndedMember.
 func (c *Core) saveGuardedMembers() {
 	for _, member := range c.guardedMembers {
-		if c.getWave(member.wave.Id) != nil {
-			c.save(member.stored)
+		if c.scheduler.GetWave(member.GetWave().Id) != nil {
+			c.save(member.GetRecord())
 		}
-		c.saveHost(member.host)
+		c.saveHost(unwrapHost(member.GetHost()))
 		c.endGroup()
 	}
 	c.guardedMembers = nil

@@ -10,8 +10,10 @@ import (
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -69,7 +71,7 @@ type vm struct {
 	// placementDeadline is zero unless a move is waiting for a destination.
 	placementDeadline time.Time
 	restarts          restartBackoff
-	vmSchedule
+	schedule          wave.VM
 }
 
 // attachDisks completes addVM. It returns the first disk that has no record, or nil.
@@ -89,6 +91,7 @@ func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 
 func (c *Core) addVM(value *record.Vm) *vm {
 	v := &vm{Vm: value, disks: make([]*disk, len(value.Spec.Disks))}
+	v.schedule = wave.VM{Vm: value, VMControl: waveVM{c, v}}
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
 	c.indexNICs(v)
@@ -97,7 +100,7 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	if v.isStale() {
 		c.staleVMs = append(c.staleVMs, v)
 	}
-	c.joinGroup(v)
+	c.scheduler.JoinGroup(&v.schedule)
 	c.updateIndexes(v)
 	if v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
 		c.vmQueue.Push(v)
@@ -145,7 +148,7 @@ func (c *Core) reconcileVM(v *vm) {
 		c.reconcileUnknownVM(v)
 		return
 	}
-	v.wait, v.isLimited = lifecycle.Wait{}, false
+	v.wait = lifecycle.Wait{}
 	c.reconcileOwnership(v)
 	c.updateStaleness(v)
 	c.applyUnrecordedStop(v)
@@ -168,7 +171,7 @@ func (c *Core) reconcileVM(v *vm) {
 	if !isOwnerUndecided {
 		c.restartIfLost(v)
 	}
-	var readyWave *wave
+	isReady := false
 	switch {
 	case isOwnerUndecided:
 	case v.Stop != nil:
@@ -182,15 +185,15 @@ func (c *Core) reconcileVM(v *vm) {
 		if v.Move != nil {
 			c.advanceMove(v)
 		} else {
-			readyWave = c.getDrainingWave(v)
+			isReady = true
 			c.scheduleReconcile(v, v.retryTime)
 		}
 	}
-	c.updateWaveEntry(v, readyWave)
+	c.scheduler.UpdateReadiness(&v.schedule, isReady)
 	c.dropUnrequiredCalls(v)
 	c.updateIndexes(v)
-	c.onVMReconciled(v)
-	c.config.Sink.Notify(Topic{vmID: v.Spec.Id})
+	c.scheduler.OnVMReconciled(&v.schedule)
+	c.config.Sink.Notify(Topic{VMID: v.Spec.Id})
 }
 
 func (c *Core) removeVM(v *vm, deleteDisks bool) {
@@ -207,7 +210,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool) {
 		c.addTombstone(v.Spec.Id)
 	}
 	v.isDeleted = true
-	c.leaveGroup(v)
+	c.scheduler.LeaveGroup(&v.schedule)
 	delete(c.vms, v.Spec.Id)
 	c.vmsByName.Delete(v.Spec.Name)
 	c.unindexNICs(v)
@@ -235,19 +238,21 @@ func (c *Core) updateIndexes(v *vm) {
 		expected = append(expected, c.getOwner(v))
 	}
 	if target := v.Start.GetTarget(); target != nil {
-		expected = addItem(expected, c.getOrAddHost(target.Host))
+		expected = sliceset.Add(expected, c.getOrAddHost(target.Host))
 	}
 	if a := v.attempt; a != nil {
-		expected = addItem(addItem(expected, a.source), cmp.Or(a.destination, a.source))
+		expected = sliceset.Add(sliceset.Add(expected, a.source), cmp.Or(a.destination, a.source))
 	}
 	for _, h := range v.boundHosts {
 		if !slices.Contains(expected, h) {
-			c.unbindVM(v, h)
+			h.vms = sliceset.Remove(h.vms, v)
+			c.scheduler.UnbindVM(&v.schedule, &h.schedule)
 		}
 	}
 	for _, h := range expected {
 		if !slices.Contains(v.boundHosts, h) {
-			c.bindVM(v, h)
+			h.vms = append(h.vms, v)
+			c.scheduler.BindVM(&v.schedule, &h.schedule)
 		}
 	}
 	v.boundHosts = append(v.boundHosts[:0], expected...)
@@ -302,4 +307,14 @@ func (c *Core) requireSegmentUpdates(v *vm, h *host) {
 			c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_UpdateSegments{UpdateSegments: update}})
 		}
 	}
+}
+
+// listCopyHosts returns the hosts that report a copy of the VM. They cannot take another.
+func (v *vm) listCopyHosts() (names []string) {
+	for _, h := range v.reporters {
+		if hasCopy(h.reports[v.Spec.Id]) && !slices.Contains(v.boundHosts, h) {
+			names = append(names, h.Name)
+		}
+	}
+	return names
 }

@@ -9,6 +9,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/text"
 )
 
 func describeReturnOrConfirmation(name string) string {
@@ -84,11 +85,11 @@ func (v *vm) getCondition() (state apiv1.VmState, reason string) {
 	case ownership.IsHeldAfterDamage(report):
 		return apiv1.VmState_VM_STATE_STALLED, "its record is damaged"
 	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_CRASHED:
-		return apiv1.VmState_VM_STATE_CRASHED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has crashed"))
+		return apiv1.VmState_VM_STATE_CRASHED, text.TruncateReason(cmp.Or(report.GuestStateDetail, "the guest has crashed"))
 	case report.GetDiskStallReason() != "":
-		return apiv1.VmState_VM_STATE_STALLED, truncateReason(report.DiskStallReason)
+		return apiv1.VmState_VM_STATE_STALLED, text.TruncateReason(report.DiskStallReason)
 	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_SUSPENDED:
-		return apiv1.VmState_VM_STATE_SUSPENDED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has suspended itself"))
+		return apiv1.VmState_VM_STATE_SUSPENDED, text.TruncateReason(cmp.Or(report.GuestStateDetail, "the guest has suspended itself"))
 	}
 	return v.state, ""
 }
@@ -107,7 +108,7 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 		return a.Reason, ""
 	}
 	destination := cmp.Or(a.Destination, "the destination")
-	resolve := fmt.Sprintf("`migration resolve %s --restart` discards the paused copy and starts the VM from its disks", formatID(a.Id))
+	resolve := fmt.Sprintf("`migration resolve %s --restart` discards the paused copy and starts the VM from its disks", text.FormatID(a.Id))
 	if c.vms[a.VmId].Stop != nil {
 		resolve = fmt.Sprintf("`vm stop %s --force` discards the paused copy", a.VmName)
 	}
@@ -134,7 +135,7 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 			fmt.Sprintf("it ends once that VMM continues; otherwise `vm stop %s --force` ends the VM", a.VmName)
 	case a.State == migrationFinishing:
 		return fmt.Sprintf("the source %s has not reported the outcome", a.Source), ""
-	case a.slot == slotPrepared:
+	case a.schedule.IsWaitingForBarrier():
 		return "the attempt is prepared and waits for the drain's barrier", ""
 	}
 	return "", ""

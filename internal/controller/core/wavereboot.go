@@ -15,11 +15,6 @@ func (h *host) isRebootOutstanding() bool {
 	return h.isRebootPending() && h.Maintenance.MayHaveOrderedReboot
 }
 
-// awaitsPatch reports whether m, which may be nil, is safe and unclaimed in a wave that needs its acknowledgement.
-func (m *waveHost) awaitsPatch() bool {
-	return m != nil && m.Phase == hostSafe && m.wave.patch.NeedsAcknowledgement
-}
-
 // findEarlierPatch returns why no other patch of the host may start, or "".
 func (c *Core) findEarlierPatch(h *host) string {
 	switch {
@@ -33,8 +28,8 @@ func (c *Core) findEarlierPatch(h *host) string {
 
 // updatePendingReboot precedes applyAcknowledgement.
 func (c *Core) updatePendingReboot(h *host, request *apiv1.AcknowledgePatchRequest) {
-	member := c.getReleasingMember(h)
-	if member != nil && member.wave.patch.SkipsReboot {
+	member := c.scheduler.GetReleasingMember(&h.schedule)
+	if member != nil && member.GetWave().GetPolicy().SkipsReboot {
 		return
 	}
 	// An operator who reports the success of an abandoned hook states only that it has ended.
@@ -69,7 +64,7 @@ func (c *Core) recordPatchEnd(h *host, mayHaveOrderedReboot, hasFailed bool) {
 // noteBoot follows each connection of a host. uptime is that of its kernel, or zero if it is unknown.
 func (c *Core) noteBoot(h *host, uptime time.Duration) {
 	// A host that awaits its patch stays safe in its next boot, so that boot is released too.
-	if h.waveHost.awaitsPatch() && h.BootId != h.Maintenance.GetReleasedBootId() {
+	if h.schedule.GetMember().AwaitsPatch() && h.BootId != h.Maintenance.GetReleasedBootId() {
 		c.editMaintenance(h).ReleasedBootId = h.BootId
 	}
 	c.checkRebootAfterHook(h, uptime)
@@ -105,8 +100,7 @@ func (c *Core) requireSecondReboot(h *host) {
 
 func (c *Core) setPendingBoot(h *host, bootID uint64) {
 	c.editMaintenance(h).PendingBootId = bootID
-	if member := c.getReleasingMember(h); member != nil {
-		member.stored.SafeBootId = bootID
-		c.save(member.stored)
+	if member := c.scheduler.GetReleasingMember(&h.schedule); member != nil {
+		member.SetSafeBoot(bootID)
 	}
 }

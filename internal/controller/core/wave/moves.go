@@ -1,4 +1,4 @@
-package core
+package wave
 
 import (
 	"cmp"
@@ -7,21 +7,24 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/placement"
+	"drainless/internal/controller/core/writes"
+	"drainless/internal/platform/sliceset"
 )
 
 // waveEntry is a VM's position in the wave that it is ready for, or retrying for.
 type waveEntry struct {
-	wave *wave
+	wave *Wave
 	// source has the VM in its readyVMs. It is nil while the VM is retrying.
-	source *host
+	source *Host
 }
 
 // drainSource is a host's part in starting its wave's attempts. It changes only through updateSource.
 type drainSource struct {
 	// readyVMs has the largest VM first, since that one takes longest. readyWave is nil without any.
-	readyVMs  []*vm
-	readyWave *wave
+	readyVMs  []*VM
+	readyWave *Wave
 	// outgoingSlotCount counts its attempts that occupy a slot, and startedCount all of its drain.
 	outgoingSlotCount, startedCount int
 	// admissionRank is its position in the order of its wave's admissions.
@@ -30,7 +33,7 @@ type drainSource struct {
 
 // isSourceEarlier shares a plain drain's slots evenly among its hosts, so that slow VMs on one delay no
 // other. A wave finishes its hosts in order under its cap per source, since only an empty one can be patched.
-func (w *wave) isSourceEarlier(a, b *host) bool {
+func (w *Wave) isSourceEarlier(a, b *Host) bool {
 	if w.patch == nil {
 		return cmp.Or(cmp.Compare(a.outgoingSlotCount, b.outgoingSlotCount), cmp.Compare(a.startedCount, b.startedCount), cmp.Compare(a.Name, b.Name)) < 0
 	}
@@ -40,12 +43,12 @@ func (w *wave) isSourceEarlier(a, b *host) bool {
 	return cmp.Or(cmp.Compare(a.admissionRank, b.admissionRank), cmp.Compare(a.Name, b.Name)) < 0
 }
 
-func (w *wave) isSourceFull(h *host) bool {
+func (w *Wave) isSourceFull(h *Host) bool {
 	return w.patch != nil && h.outgoingSlotCount >= int(w.patch.MaxPerSource)
 }
 
 // updateSource runs change, and keeps the host's position in wave.sources current.
-func (h *host) updateSource(change func()) {
+func (h *Host) updateSource(change func()) {
 	if h.readyWave != nil {
 		h.readyWave.sources.Delete(h)
 	}
@@ -56,25 +59,25 @@ func (h *host) updateSource(change func()) {
 	}
 }
 
-// getDrainingWave returns the wave that should move a running VM off its owner, or nil.
+// GetDrainingWave returns the wave that should move a running VM off its owner, or nil.
 // A VM leaves a queued host only as a canary, for which it has a reservation.
-func (c *Core) getDrainingWave(v *vm) *wave {
-	owner := c.getOwner(v)
-	if owner.WaveId == 0 || owner.isQueuedInWave() && v.placement.GetReservation() == nil || c.hasExhaustedAttempts(v) {
+func (s *Scheduler) GetDrainingWave(v *VM) *Wave {
+	owner := v.GetOwnerHost()
+	if owner.WaveId == 0 || owner.isQueuedInWave() && v.placement.GetReservation() == nil || s.hasExhaustedAttempts(v) {
 		return nil
 	}
-	return c.getWave(owner.WaveId)
+	return s.GetWave(owner.WaveId)
 }
 
-func (h *host) isQueuedInWave() bool { return h.waveHost != nil && h.waveHost.Phase == hostQueued }
+func (h *Host) isQueuedInWave() bool { return h.member != nil && h.member.Phase == hostQueued }
 
 // updateWaveEntry offers the VM to w, or with a nil w withdraws it.
-func (c *Core) updateWaveEntry(v *vm, w *wave) {
+func (s *Scheduler) updateWaveEntry(v *VM, w *Wave) {
 	entry, previous := waveEntry{wave: w}, v.waveEntry
 	switch {
 	case w == nil:
-	case c.clock.IsDeadlineReached(v.retryTime):
-		entry.source = c.getOwner(v)
+	case s.clock.IsDeadlineReached(v.GetRetryTime()):
+		entry.source = v.GetOwnerHost()
 	case v.FailedAttemptCount > maxBarrierRetryCount:
 		entry.wave = nil
 	}
@@ -82,17 +85,17 @@ func (c *Core) updateWaveEntry(v *vm, w *wave) {
 		return
 	}
 	if source := previous.source; source != nil {
-		source.updateSource(func() { source.readyVMs = removeItem(source.readyVMs, v) })
+		source.updateSource(func() { source.readyVMs = sliceset.Remove(source.readyVMs, v) })
 	} else if previous.wave != nil {
 		previous.wave.retryingCount--
-		c.waveQueue.Push(previous.wave)
+		s.waveQueue.Push(previous.wave)
 	}
 	if source := entry.source; source != nil {
-		index, _ := slices.BinarySearchFunc(source.readyVMs, v, func(a, b *vm) int {
+		index, _ := slices.BinarySearchFunc(source.readyVMs, v, func(a, b *VM) int {
 			return cmp.Or(cmp.Compare(b.Spec.MemoryBytes, a.Spec.MemoryBytes), cmp.Compare(a.Spec.Name, b.Spec.Name))
 		})
 		source.updateSource(func() { source.readyVMs, source.readyWave = slices.Insert(source.readyVMs, index, v), w })
-		c.waveQueue.Push(w)
+		s.waveQueue.Push(w)
 	} else if entry.wave != nil {
 		w.retryingCount++
 	}
@@ -100,41 +103,41 @@ func (c *Core) updateWaveEntry(v *vm, w *wave) {
 
 // updateReservation frees the reservation of a VM that no drain is about to move, and
 // keeps room for one whose attempt has just failed.
-func (c *Core) updateReservation(v *vm) {
+func (s *Scheduler) updateReservation(v *VM) {
 	if v.waveEntry.wave == nil {
-		if !c.isAwaitingSource(v) {
-			c.releaseReservation(v)
+		if !s.isAwaitingSource(v) {
+			s.releaseReservation(v)
 		}
 	} else if v.waveEntry.source == nil && v.waveEntry.wave.isRunning() && v.placement.GetReservation() == nil {
-		_, _ = c.reserveDestination(v, v.waveEntry.wave)
+		_, _ = s.reserveDestination(v, v.waveEntry.wave)
 	}
 }
 
 // isAwaitingSource reports whether a running drain or wave would move the VM if its owner were connected.
-func (c *Core) isAwaitingSource(v *vm) bool {
-	if !v.IsActive || v.attempt != nil || v.Stop != nil || v.isDeleted {
+func (s *Scheduler) isAwaitingSource(v *VM) bool {
+	if !v.IsActive || v.GetAttempt() != nil || v.Stop != nil || v.IsDeleted() {
 		return false
 	}
-	owner, w := c.getOwner(v), c.getDrainingWave(v)
-	return !owner.isConnected() && !owner.isQueuedInWave() && w != nil && w.isRunning()
+	owner, w := v.GetOwnerHost(), s.GetDrainingWave(v)
+	return !owner.IsConnected() && !owner.isQueuedInWave() && w != nil && w.isRunning()
 }
 
 // reserveEvacuations gives the VMs of the wave's draining hosts their destinations all at once, so
 // that small VMs leave room for large ones. A VM that gets none looks for one when its turn comes.
-func (c *Core) reserveEvacuations(w *wave) {
+func (s *Scheduler) reserveEvacuations(w *Wave) {
 	w.hasReservations = true
 	var sourcesByPool btree.Map[string, []*placement.Host]
 	for _, h := range w.hosts.Values() {
 		if len(h.vms) > 0 && !h.isQueuedInWave() {
 			sources, _ := sourcesByPool.Get(h.getPool())
 			sourcesByPool.Set(h.getPool(), append(sources, &h.load))
-			c.queueHostAndVMs(h)
+			s.QueueHostAndVMs(h)
 		}
 	}
 	for _, sources := range sourcesByPool.Values() {
-		if c.fleet.ReserveEvacuation(placement.Spread, sources...) != nil {
+		if s.fleet.ReserveEvacuation(placement.Spread, sources...) != nil {
 			for _, source := range sources {
-				_ = c.fleet.ReserveEvacuation(placement.Spread, source)
+				_ = s.fleet.ReserveEvacuation(placement.Spread, source)
 			}
 		}
 	}
@@ -142,28 +145,28 @@ func (c *Core) reserveEvacuations(w *wave) {
 
 // reserveDestination returns the VM's reserved host. It reserves another if that one has become
 // unfit, or in a plain drain if another has become better; a wave's admissions rely on its reservations.
-func (c *Core) reserveDestination(v *vm, w *wave) (*host, error) {
+func (s *Scheduler) reserveDestination(v *VM, w *Wave) (*Host, error) {
 	placed := v.getPlacement()
-	restrictions, destination := c.getRestrictions(placed), placed.GetReservation()
+	restrictions, destination := s.getRestrictions(placed), placed.GetReservation()
 	isFit := destination != nil && destination.IsConnected && destination.CheckCapacity(placed) == nil && !restrictions.ExcludesHost(destination)
-	isCanary := c.getOwner(v).isQueuedInWave()
+	isCanary := v.GetOwnerHost().isQueuedInWave()
 	if isFit && (isCanary || w.patch != nil && destination.Tier != placement.TierSuspect) {
-		return c.hosts[destination.Name], nil
+		return s.environment.GetHost(destination.Name), nil
 	}
-	c.fleet.Release(placed)
+	s.fleet.Release(placed)
 	if isCanary {
 		return nil, errCanaryDestinationLost
 	}
-	destination, err := c.fleet.Choose(placed, restrictions)
+	destination, err := s.fleet.Choose(placed, restrictions)
 	if err != nil {
 		return nil, err
 	}
-	c.fleet.Reserve(placed, destination)
-	return c.hosts[destination.Name], nil
+	s.fleet.Reserve(placed, destination)
+	return s.environment.GetHost(destination.Name), nil
 }
 
 // selectSource returns the host whose VM gets the next slot, or nil. No host gets every slot while another waits.
-func (w *wave) selectSource() *host {
+func (w *Wave) selectSource() *Host {
 	first, _ := w.sources.Min()
 	if first == nil || w.isSourceFull(first) {
 		return nil
@@ -180,61 +183,61 @@ func (w *wave) selectSource() *host {
 	return first
 }
 
-func (c *Core) startReadyAttempts(w *wave) {
+func (s *Scheduler) startReadyAttempts(w *Wave) {
 	for w.isRunning() && w.getOpenCount() < int(w.Concurrency) {
 		source := w.selectSource()
-		if source == nil || c.waitForFleetSlot(w) || c.waitForSurveySlot(w, source.readyVMs[0]) {
+		if source == nil || s.waitForFleetSlot(w) || source.readyVMs[0].WaitForSurveySlot(w) {
 			return
 		}
 		v := source.readyVMs[0]
-		c.updateWaveEntry(v, nil)
-		c.startWaveAttempt(v, source, w)
-		c.endGroup()
+		s.updateWaveEntry(v, nil)
+		s.startWaveAttempt(v, source, w)
+		s.environment.EndGroup()
 	}
 }
 
 // startWaveAttempt starts the attempt, or makes the VM wait for what prevents it.
-func (c *Core) startWaveAttempt(v *vm, source *host, w *wave) {
-	if !c.isSchedulingEnabled {
-		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
+func (s *Scheduler) startWaveAttempt(v *VM, source *Host, w *Wave) {
+	if !s.environment.IsSchedulingEnabled() {
+		s.ParkUnplacedVM(v, "the leader is waiting for the hosts to report")
 		return
 	}
-	if err := c.checkVMOptions(v, w.attemptOptions); err != nil {
-		v.Reason, c.editMoveFailures(v).IsPermanent = err.Error(), true
-		c.save(v.Vm)
-		c.vmQueue.Push(v)
+	if err := s.CheckVMOptions(v, w.attemptOptions); err != nil {
+		v.SetFailureReason(err.Error())
+		s.editMoveFailures(v).IsPermanent = true
+		v.Queue()
 		return
 	}
-	if c.isAwaitingMigrationGrant(v) || c.waitForGroupBudget(v, w) {
+	if v.WaitForGrant() || s.waitForGroupBudget(v, w) {
 		return
 	}
-	destination, err := c.reserveDestination(v, w)
+	destination, err := s.reserveDestination(v, w)
 	if err != nil {
-		c.parkUnplacedVM(v, err.Error())
+		s.ParkUnplacedVM(v, err.Error())
 		return
 	}
-	if c.waitForDestinationSlot(v, w, destination) {
+	if s.waitForDestinationSlot(v, w, destination) {
 		return
 	}
 	source.updateSource(func() { source.startedCount++ })
-	c.startAttempt(v, destination, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
-	w.PeakOpenCount = max(w.PeakOpenCount, uint32(w.getOpenCount()))
+	v.StartAttempt(destination, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
+	writes.Set(s.writes, w.stored, &w.stored.Drain.PeakOpenCount, max(w.PeakOpenCount, uint32(w.getOpenCount())))
 }
 
-// checkVMOptions returns why the VM's VMM cannot migrate it with options, or nil.
-func (c *Core) checkVMOptions(v *vm, options *apiv1.HandoffOptions) error {
-	if c.config.CheckHandoffOptions == nil {
+// CheckVMOptions returns why the VM's VMM cannot migrate it with options, or nil.
+func (s *Scheduler) CheckVMOptions(v *VM, options *apiv1.HandoffOptions) error {
+	if s.config.CheckHandoffOptions == nil {
 		return nil
 	}
-	return c.config.CheckHandoffOptions(v.Spec, options)
+	return s.config.CheckHandoffOptions(v.Spec, options)
 }
 
-// checkHostOptions refuses options with which a VM on one of hosts cannot migrate.
-func (c *Core) checkHostOptions(hosts []*host, options *apiv1.HandoffOptions) error {
+// CheckHostOptions refuses options with which a VM on one of hosts cannot migrate.
+func (s *Scheduler) CheckHostOptions(options *apiv1.HandoffOptions, hosts ...*Host) error {
 	for _, h := range hosts {
 		for _, v := range h.vms {
-			if err := c.checkVMOptions(v, options); err != nil {
-				return newStateError("VM %q on %s: %v", v.Spec.Name, h.Name, err)
+			if err := s.CheckVMOptions(v, options); err != nil {
+				return apicall.NewStateError("VM %q on %s: %v", v.Spec.Name, h.Name, err)
 			}
 		}
 	}

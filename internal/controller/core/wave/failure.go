@@ -1,4 +1,4 @@
-package core
+package wave
 
 import (
 	"cmp"
@@ -6,10 +6,17 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/text"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 )
 
 const (
+	// MaxAttemptBackoff bounds the delay after a failed attempt that has not paused its VM.
+	MaxAttemptBackoff = 5 * time.Second
+	// avoidedDestinationCount is how many failed destinations a retry avoids.
+	avoidedDestinationCount = 3
 	// A destination that fails this many attempts in a row is chosen last for
 	// penaltyDuration. Otherwise it would stay the emptiest and attract every retry.
 	penaltyFailureCount = 3
@@ -32,8 +39,8 @@ type destinationFailures struct {
 }
 
 // getMoveFailures returns nil unless an attempt of the VM has failed in its owner's current drain or wave.
-func (c *Core) getMoveFailures(v *vm) *record.MoveFailures {
-	if owner := c.getOwner(v); owner != nil {
+func (s *Scheduler) getMoveFailures(v *VM) *record.MoveFailures {
+	if owner := v.GetOwnerHost(); owner != nil {
 		for _, failures := range owner.Maintenance.GetMoveFailures() {
 			if failures.OwnerAttemptId == v.Owner.AttemptId {
 				return failures
@@ -44,8 +51,8 @@ func (c *Core) getMoveFailures(v *vm) *record.MoveFailures {
 }
 
 // editMoveFailures returns the entry of an active VM, which the current group saves.
-func (c *Core) editMoveFailures(v *vm) *record.MoveFailures {
-	maintenance, failures := c.editMaintenance(c.getOwner(v)), c.getMoveFailures(v)
+func (s *Scheduler) editMoveFailures(v *VM) *record.MoveFailures {
+	maintenance, failures := v.GetOwnerHost().EditMaintenance(), s.getMoveFailures(v)
 	if failures == nil {
 		failures = &record.MoveFailures{OwnerAttemptId: v.Owner.AttemptId}
 		maintenance.MoveFailures = append(maintenance.MoveFailures, failures)
@@ -54,98 +61,96 @@ func (c *Core) editMoveFailures(v *vm) *record.MoveFailures {
 }
 
 // hasExhaustedAttempts reports whether the drain or wave of the VM's owner has given up on moving it.
-func (c *Core) hasExhaustedAttempts(v *vm) bool {
-	owner, failures := c.getOwner(v), c.getMoveFailures(v)
+func (s *Scheduler) hasExhaustedAttempts(v *VM) bool {
+	owner, failures := v.GetOwnerHost(), s.getMoveFailures(v)
 	return failures.GetIsPermanent() ||
-		owner != nil && owner.waveHost != nil && v.FailedAttemptCount >= owner.waveHost.wave.patch.MaxAttemptCount+uint32(len(failures.GetFaultyDestinations()))
+		owner != nil && owner.member != nil && v.FailedAttemptCount >= owner.member.wave.patch.MaxAttemptCount+uint32(len(failures.GetFaultyDestinations()))
 }
 
 // attributeFailure counts a failed attempt of an active VM against the side that caused it, or against both if that is unknown.
-func (c *Core) attributeFailure(v *vm, a *attempt) {
+func (s *Scheduler) attributeFailure(v *VM, a *Attempt) {
 	if a.stored.IsCancelRequested {
-		v.retryTime = c.clock.Now().Add(maxAttemptBackoff)
+		v.SetRetryTime(s.clock.Now().Add(MaxAttemptBackoff))
 		return
 	}
 	side, isPermanent := a.Result.GetFailureSide(), a.Result.GetIsFailurePermanent()
-	if a.wave != nil && c.getOwner(v).WaveId == a.wave.Id {
+	if a.wave != nil && v.GetOwnerHost().WaveId == a.wave.Id {
 		hasPaused := a.State == apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK
 		switch {
 		case isPermanent && side == apiv1.FailureSide_FAILURE_SIDE_SOURCE:
-			c.editMoveFailures(v).IsPermanent = true
+			s.editMoveFailures(v).IsPermanent = true
 		case isPermanent && hasPaused:
-			failures := c.editMoveFailures(v)
-			failures.ExcludedDestinations = addItem(failures.ExcludedDestinations, a.Destination)
+			failures := s.editMoveFailures(v)
+			failures.ExcludedDestinations = sliceset.Add(failures.ExcludedDestinations, a.Destination)
 		case hasPaused && v.FailedAttemptCount > slowRetryFailureCount:
-			v.retryTime = c.clock.Now().Add(min(maxAttemptBackoff<<min(v.FailedAttemptCount-slowRetryFailureCount, 10), maxRollbackBackoff))
+			v.SetRetryTime(s.clock.Now().Add(min(MaxAttemptBackoff<<min(v.FailedAttemptCount-slowRetryFailureCount, 10), maxRollbackBackoff)))
 		}
 		if a.wave.patch != nil {
-			c.checkSourceStall(v, a)
+			s.checkSourceStall(v, a)
 		}
 		if side == apiv1.FailureSide_FAILURE_SIDE_DESTINATION && a.wave.patch != nil {
-			if failures := c.editMoveFailures(v); len(failures.FaultyDestinations) < maxFaultyDestinationCount {
-				failures.FaultyDestinations = addItem(failures.FaultyDestinations, a.Destination)
+			if failures := s.editMoveFailures(v); len(failures.FaultyDestinations) < maxFaultyDestinationCount {
+				failures.FaultyDestinations = sliceset.Add(failures.FaultyDestinations, a.Destination)
 			}
 		}
 	}
 	if side != apiv1.FailureSide_FAILURE_SIDE_SOURCE && a.destination != nil {
-		v.FailedDestinations = append(removeItem(v.FailedDestinations, a.Destination), a.Destination)
-		v.FailedDestinations = slices.Delete(v.FailedDestinations, 0, max(0, len(v.FailedDestinations)-avoidedDestinationCount))
-		c.countDestinationFailure(a)
+		writes.Edit(s.writes, v.Vm).FailedDestinations = append(sliceset.Remove(v.FailedDestinations, a.Destination), a.Destination)
+		writes.Edit(s.writes, v.Vm).FailedDestinations = slices.Delete(v.FailedDestinations, 0, max(0, len(v.FailedDestinations)-avoidedDestinationCount))
+		s.countDestinationFailure(a)
 	}
 }
 
 // checkSourceStall gives up on a VM whose source has sent no memory in any attempt for the stall timeout, as with a frozen VMM.
-func (c *Core) checkSourceStall(v *vm, a *attempt) {
+func (s *Scheduler) checkSourceStall(v *VM, a *Attempt) {
 	if a.Result.GetFailureSide() == apiv1.FailureSide_FAILURE_SIDE_SOURCE && a.Result.GetMetrics().GetSentBytes() == 0 {
-		failures := c.editMoveFailures(v)
+		failures := s.editMoveFailures(v)
 		failures.StallStartUnixNs = cmp.Or(failures.StallStartUnixNs, a.StartUnixNs)
-		failures.IsPermanent = failures.IsPermanent || c.clock.Now().UnixNano()-failures.StallStartUnixNs >= a.wave.patch.StallTimeoutNs
-	} else if c.getMoveFailures(v).GetStallStartUnixNs() != 0 {
-		c.editMoveFailures(v).StallStartUnixNs = 0
+		failures.IsPermanent = failures.IsPermanent || s.clock.Now().UnixNano()-failures.StallStartUnixNs >= a.wave.patch.StallTimeoutNs
+	} else if s.getMoveFailures(v).GetStallStartUnixNs() != 0 {
+		s.editMoveFailures(v).StallStartUnixNs = 0
 	}
 }
 
-func (c *Core) countDestinationFailure(a *attempt) {
+func (s *Scheduler) countDestinationFailure(a *Attempt) {
 	h := a.destination
 	if h.failureCount++; h.failureCount >= penaltyFailureCount {
-		h.penaltyEnd = c.clock.Now().Add(penaltyDuration)
-		c.clock.Schedule(h.penaltyEnd, func() { c.updatePlacement(h) })
-		c.updatePlacement(h)
+		h.penaltyEnd = s.clock.Now().Add(penaltyDuration)
+		s.clock.Schedule(h.penaltyEnd, func() { s.UpdatePlacement(h) })
+		s.UpdatePlacement(h)
 	}
 	if a.StartUnixNs >= h.lastFailureUnixNs {
 		h.serialFailureCount++
-		h.lastFailureUnixNs, h.lastFailureReason = c.clock.Now().UnixNano(), a.Reason
+		h.lastFailureUnixNs, h.lastFailureReason = s.clock.Now().UnixNano(), a.Reason
 	}
 	// Failures of unknown side may all be those of one source, unless the host has never taken a VM.
-	member := c.getPatchedMember(h)
+	member := s.getPatchedMember(h)
 	if member == nil {
 		return
 	}
-	member.stored.FailedArrivalCount, member.stored.FailedArrivalReason = h.serialFailureCount, truncateReason(h.lastFailureReason)
-	c.save(member.stored)
+	member.edit().FailedArrivalCount, member.edit().FailedArrivalReason = h.serialFailureCount, text.TruncateReason(h.lastFailureReason)
 	if h.serialFailureCount >= member.wave.patch.MaxAttemptCount &&
 		(a.Result.GetFailureSide() == apiv1.FailureSide_FAILURE_SIDE_DESTINATION || a.source.isQueuedInWave()) {
-		c.failDestination(member)
+		s.failDestination(member)
 	}
 }
 
 // recordArrival follows a completed attempt.
-func (c *Core) recordArrival(v *vm, a *attempt) {
+func (s *Scheduler) recordArrival(v *VM, a *Attempt) {
 	h := a.destination
-	if v.Arrival = nil; h == nil {
+	if writes.Edit(s.writes, v.Vm).Arrival = nil; h == nil {
 		return
 	}
 	h.destinationFailures = destinationFailures{}
-	c.updatePlacement(h)
-	member := c.getPatchedMember(h)
+	s.UpdatePlacement(h)
+	member := s.getPatchedMember(h)
 	if a.wave != nil {
-		v.Arrival = &record.WaveArrival{WaveId: a.wave.Id, AttemptId: a.Id, UnixNs: c.clock.Now().UnixNano()}
-		if h.waveHost != nil && h.waveHost.wave == a.wave {
-			member = h.waveHost
+		writes.Edit(s.writes, v.Vm).Arrival = &record.WaveArrival{WaveId: a.wave.Id, AttemptId: a.Id, UnixNs: s.clock.Now().UnixNano()}
+		if h.member != nil && h.member.wave == a.wave {
+			member = h.member
 		}
 	}
 	if member != nil && (!member.stored.HasReceivedVm || member.stored.FailedArrivalCount > 0) {
-		member.stored.HasReceivedVm, member.stored.FailedArrivalCount, member.stored.FailedArrivalReason = true, 0, ""
-		c.save(member.stored)
+		member.edit().HasReceivedVm, member.edit().FailedArrivalCount, member.edit().FailedArrivalReason = true, 0, ""
 	}
 }

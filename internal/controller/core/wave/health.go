@@ -1,4 +1,4 @@
-package core
+package wave
 
 import (
 	"slices"
@@ -7,7 +7,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/text"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -16,8 +19,6 @@ const (
 	maxSampleVMCount = 4
 	// maxFallbackVMCount bounds record.WaveHost.FallbackVmIds.
 	maxFallbackVMCount = 256
-	// maxSampleDiskCount bounds the search for a healthy disk once the sample VMs are deleted.
-	maxSampleDiskCount = 100
 	// A host fails after maxProbeFailureCount negative answers, probeRetryDelay apart.
 	maxProbeFailureCount = 3
 	probeRetryDelay      = time.Second
@@ -25,7 +26,7 @@ const (
 
 // healthProbe is the CheckHealth command of one session of a patched host.
 type healthProbe struct {
-	session Session
+	session writes.Session
 	// commandID is zero unless a reply is expected.
 	commandID    uint64
 	hasPassed    bool
@@ -38,7 +39,7 @@ type healthProbe struct {
 
 // addSampleVMs gives stored one of the host's VMs for each VMM, accelerator and CPU model that it lacks.
 // The others go to stored.FallbackVmIds.
-func addSampleVMs(stored *record.WaveHost, h *host) {
+func addSampleVMs(stored *record.WaveHost, h *Host) {
 	for _, v := range h.vms {
 		qemu := v.Spec.GetQemu()
 		if len(stored.SampleSpecs) >= maxSampleVMCount || slices.ContainsFunc(stored.SampleSpecs, func(spec *apiv1.VmSpec) bool {
@@ -46,7 +47,7 @@ func addSampleVMs(stored *record.WaveHost, h *host) {
 			return (other == nil) == (qemu == nil) && other.GetAccelerator() == qemu.GetAccelerator() && other.GetCpuModel() == qemu.GetCpuModel()
 		}) {
 			if len(stored.FallbackVmIds) < maxFallbackVMCount && !slices.Contains(stored.SampleVmIds, v.Spec.Id) {
-				stored.FallbackVmIds = addItem(stored.FallbackVmIds, v.Spec.Id)
+				stored.FallbackVmIds = sliceset.Add(stored.FallbackVmIds, v.Spec.Id)
 			}
 			continue
 		}
@@ -55,94 +56,81 @@ func addSampleVMs(stored *record.WaveHost, h *host) {
 		if qemu != nil {
 			sample.GetQemu().KernelCommandLine = ""
 		}
-		stored.SampleVmIds, stored.SampleSpecs = addItem(stored.SampleVmIds, v.Spec.Id), append(stored.SampleSpecs, sample)
+		stored.SampleVmIds, stored.SampleSpecs = sliceset.Add(stored.SampleVmIds, v.Spec.Id), append(stored.SampleSpecs, sample)
 	}
 }
 
 // findHealthCause returns what a host in hostChecking waits for before it is probed, or "".
-func (c *Core) findHealthCause(member *waveHost) string {
+func (s *Scheduler) findHealthCause(member *Member) string {
 	h, healthPeriod := member.host, time.Duration(member.wave.patch.HealthPeriodNs)
 	switch {
-	case !h.isConnected():
+	case !h.IsConnected():
 		return "waiting for the host to reconnect"
-	case h.isSecondRebootPending():
-		return describeSecondReboot(h.Name)
-	case h.isRebootPending():
+	case h.IsSecondRebootPending():
+		return h.DescribeSecondReboot()
+	case h.IsRebootPending():
 		return "waiting for the host to reboot"
-	case c.clock.Now().Sub(h.connectTime) < healthPeriod || c.clock.Now().Sub(member.checkStart) < healthPeriod:
+	case s.clock.Now().Sub(h.GetConnectTime()) < healthPeriod || s.clock.Now().Sub(member.checkStart) < healthPeriod:
 		return "waiting for the host to stay connected for the health period"
-	case !c.isWarm:
+	case !s.environment.IsWarm():
 		// The wave must not end as a success before the other hosts could report a loss.
 		return "waiting for the other nodes to report to the leader"
-	case member.wave.patch.silentHost != nil:
+	case member.wave.patch.unresponsiveHost != nil:
 		// The wave must not end as a success before that host's VMs are accounted for.
-		return member.wave.patch.describeSilentHost()
+		return member.wave.patch.describeUnresponsiveHost()
 	}
-	return c.findAbsentNode(h)
+	return h.FindAbsentNode()
 }
 
 // advanceHealthCheck returns a healthy host to service, or fails one that cannot run the VMs that it ran before.
-func (c *Core) advanceHealthCheck(member *waveHost) {
+func (s *Scheduler) advanceHealthCheck(member *Member) {
 	h, probe := member.host, &member.probe
-	if c.findHealthCause(member) != "" {
+	if s.findHealthCause(member) != "" {
 		return
 	}
-	if probe.session != h.session {
-		*probe = healthProbe{session: h.session}
+	if probe.session != h.GetSession() {
+		*probe = healthProbe{session: h.GetSession()}
 	}
 	switch {
 	case probe.hasPassed:
-		if !c.waitForFinalProof(member) {
-			c.returnToService(member)
+		if !s.waitForFinalProof(member) {
+			s.returnToService(member)
 		}
 	case probe.failureCount >= maxProbeFailureCount:
 		reason := "the health check failed: " + probe.failure
-		c.cordonSuspect(member.wave, h, reason)
-		c.failWaveHost(member, reason)
-	case probe.commandID == 0 && c.clock.IsDeadlineReached(probe.retryTime):
-		c.lastCommandID++
-		probe.commandID = c.lastCommandID
-		c.sendToHost(h, &nodepb.HostCommand{CommandId: probe.commandID, Body: &nodepb.HostCommand_CheckHealth{CheckHealth: c.buildHealthCheck(member)}})
+		s.cordonSuspect(member.wave, h, reason)
+		s.failWaveHost(member, reason)
+	case probe.commandID == 0 && s.clock.IsDeadlineReached(probe.retryTime):
+		probe.commandID = s.environment.NewCommandID()
+		h.Send(&nodepb.HostCommand{CommandId: probe.commandID, Body: &nodepb.HostCommand_CheckHealth{CheckHealth: s.buildHealthCheck(member)}})
 	}
 }
 
 // buildHealthCheck names only a disk with all of its replicas, so that a store outage fails no host.
-func (c *Core) buildHealthCheck(member *waveHost) *nodepb.CheckHealth {
-	check := &nodepb.CheckHealth{Specs: member.stored.SampleSpecs}
-	var disks []*disk
+func (s *Scheduler) buildHealthCheck(member *Member) *nodepb.CheckHealth {
+	check := &nodepb.CheckHealth{Specs: member.stored.SampleSpecs, Segments: s.environment.SignSampleDisk(member.stored.SampleVmIds)}
 	for _, id := range member.stored.SampleVmIds {
-		if v := c.vms[id]; v != nil {
-			// Release 1396873 stored only the ids.
-			if disks = append(disks, v.disks...); len(member.stored.SampleSpecs) == 0 {
-				check.Specs = append(check.Specs, v.Spec)
-			}
+		// Release 1396873 stored only the ids.
+		if v := s.environment.GetVM(id); v != nil && len(member.stored.SampleSpecs) == 0 {
+			check.Specs = append(check.Specs, v.Spec)
 		}
-	}
-	if len(disks) == 0 && len(member.stored.SampleVmIds) > 0 {
-		c.disksByName.Scan(func(_ string, d *disk) bool {
-			disks = append(disks, d)
-			return d.IsDegraded() && len(disks) < maxSampleDiskCount
-		})
-	}
-	if index := slices.IndexFunc(disks, func(d *disk) bool { return !d.IsDegraded() }); index >= 0 {
-		check.Segments = c.storage.SignConfigurations(disks[index].Disk, 0)
 	}
 	return check
 }
 
-// onHostReply gets a reply that belongs to no VM's call.
-func (c *Core) onHostReply(h *host, reply *nodepb.CommandReply) {
-	member := h.waveHost
+// OnHostReply gets a reply that belongs to no VM's call.
+func (s *Scheduler) OnHostReply(h *Host, reply *nodepb.CommandReply) {
+	member := h.member
 	if member == nil || member.Phase != hostChecking || reply.CommandId == 0 || reply.CommandId != member.probe.commandID {
 		return
 	}
 	probe := &member.probe
 	probe.commandID, probe.hasPassed = 0, reply.Error == ""
-	probe.isShutdownScheduled, probe.retryTime = reply.IsShutdownScheduled, c.clock.Now().Add(probeRetryDelay)
+	probe.isShutdownScheduled, probe.retryTime = reply.IsShutdownScheduled, s.clock.Now().Add(probeRetryDelay)
 	if !probe.hasPassed && !probe.isShutdownScheduled {
 		probe.failureCount++
-		probe.failure = truncateReason(reply.Error)
+		probe.failure = text.TruncateReason(reply.Error)
 	}
-	c.advanceHealthCheck(member)
-	c.endGroup()
+	s.advanceHealthCheck(member)
+	s.environment.EndGroup()
 }

@@ -1,15 +1,16 @@
-package core
+package wave
 
 import (
 	"cmp"
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/placement"
+	"drainless/internal/controller/core/text"
+	"drainless/internal/platform/sliceset"
 )
 
 const (
@@ -20,34 +21,35 @@ const (
 )
 
 // PlanWave implements the operator API.
-func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
-	hosts, policy, err := c.selectWaveHosts(request.Wave)
+func (service Service) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
+	s := service.scheduler
+	hosts, policy, err := s.selectWaveHosts(request.Wave)
 	if err != nil {
 		return nil, err
 	}
 	if request.PatchNs < 0 || request.PatchNs > policy.PatchTimeoutNs {
-		return nil, newInvalidError("the patch time is %s, expected at most the patch timeout of %s", time.Duration(request.PatchNs), time.Duration(policy.PatchTimeoutNs))
+		return nil, apicall.NewInvalidError("the patch time is %s, expected at most the patch timeout of %s", time.Duration(request.PatchNs), time.Duration(policy.PatchTimeoutNs))
 	}
 	plan := &apiv1.WavePlan{Policy: policy, HostCount: uint32(len(hosts)), StageHostCounts: []uint32{0}}
-	c.measureTransferRate(plan)
+	s.measureTransferRate(plan)
 	var candidates []*admission.Candidate
 	for _, h := range hosts {
 		for _, v := range h.vms {
-			if c.getShownHost(v) == h {
+			if v.GetShownHost() == h {
 				plan.VmCount++
 			}
 		}
-		blockers := c.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
+		blockers := s.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
 		if plan.Blockers = append(plan.Blockers, blockers...); len(blockers) == 0 {
 			candidates = append(candidates, &admission.Candidate{Host: &h.load, StaysCordoned: h.IsCordoned})
 		}
 	}
-	batches, blocked := admission.Plan(c.fleet, candidates, getAdmissionLimits(policy), int(policy.FirstStageHostCount), c.countRolloutProofs(policy.Rollout, hosts))
+	batches, blocked := admission.Plan(s.fleet, candidates, getAdmissionLimits(policy), int(policy.FirstStageHostCount), s.countRolloutProofs(policy.Rollout, hosts))
 	for index, batch := range batches {
 		if index == 0 {
 			plan.FreeMemoryBytes = batch.FreeBytes
 		}
-		c.addPlanBatch(plan, batch)
+		s.addPlanBatch(plan, batch)
 		plan.EstimatedDurationNs += request.PatchNs + policy.HealthPeriodNs
 	}
 	for _, candidate := range blocked {
@@ -55,7 +57,7 @@ func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error)
 	}
 	plan.BlockerCount = uint32(len(plan.Blockers))
 	plan.Blockers = plan.Blockers[:min(len(plan.Blockers), maxPlanBlockerCount)]
-	plan.StageHostCounts = removeItem(plan.StageHostCounts, 0)
+	plan.StageHostCounts = sliceset.Remove(plan.StageHostCounts, 0)
 	return plan, nil
 }
 
@@ -68,7 +70,7 @@ func buildAdmissionBlocker(candidate *admission.Candidate) *apiv1.DrainBlocker {
 }
 
 // listPlanBlockers returns what would keep the host from becoming safe, whatever the fleet's capacity.
-func (c *Core) listPlanBlockers(h *host, maxPause time.Duration) (blockers []*apiv1.DrainBlocker) {
+func (s *Scheduler) listPlanBlockers(h *Host, maxPause time.Duration) (blockers []*apiv1.DrainBlocker) {
 	addBlocker := func(vmName, reason string) {
 		if reason != "" {
 			blockers = append(blockers, &apiv1.DrainBlocker{Host: h.Name, VmName: vmName, Reason: reason})
@@ -76,34 +78,32 @@ func (c *Core) listPlanBlockers(h *host, maxPause time.Duration) (blockers []*ap
 	}
 	switch {
 	case h.WaveId != 0:
-		addBlocker("", "the host is already in wave or drain "+formatID(h.WaveId))
-	case c.findEarlierPatch(h) != "":
-		addBlocker("", "an earlier patch has not ended: "+c.findEarlierPatch(h))
-	case !h.isConnected() && !h.IsConfirmedDown && len(h.vms) == 0:
+		addBlocker("", "the host is already in wave or drain "+text.FormatID(h.WaveId))
+	case h.FindEarlierPatch() != "":
+		addBlocker("", "an earlier patch has not ended: "+h.FindEarlierPatch())
+	case !h.IsConnected() && !h.IsConfirmedDown && len(h.vms) == 0:
 		addBlocker("", "the host is disconnected")
 	default:
-		addBlocker("", c.findReleaseCause(h))
+		addBlocker("", h.FindReleaseCause())
 	}
-	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
-		if c.vms[vmID] == nil && hasCopy(h.reports[vmID]) {
-			addBlocker("", "the host has a copy of "+c.describeVM(vmID))
-		}
+	for _, description := range h.DescribeUnknownCopies() {
+		addBlocker("", "the host has a copy of "+description)
 	}
 	for _, v := range h.vms {
-		if c.getShownHost(v) == h && (v.state != apiv1.VmState_VM_STATE_RUNNING || !h.isConnected()) {
-			reason, _ := c.explainVM(v)
+		if v.GetShownHost() == h && (v.GetState() != apiv1.VmState_VM_STATE_RUNNING || !h.IsConnected()) {
+			reason := v.Explain()
 			addBlocker(v.Spec.Name, reason)
-		} else if err := v.Spec.CheckDevicePause(maxPause); err != nil && c.getShownHost(v) == h {
+		} else if err := v.Spec.CheckDevicePause(maxPause); err != nil && v.GetShownHost() == h {
 			addBlocker(v.Spec.Name, err.Error())
 		}
 	}
 	return blockers
 }
 
-func (c *Core) measureTransferRate(plan *apiv1.WavePlan) {
+func (s *Scheduler) measureTransferRate(plan *apiv1.WavePlan) {
 	var memoryBytes, seconds float64
-	c.residentAttempts.Reverse(func(_ uint64, a *attempt) bool {
-		if v := c.vms[a.VmId]; v != nil && a.State == migrationCompleted && a.EndUnixNs > a.StartUnixNs {
+	s.environment.ScanRecentAttempts(func(a *Attempt) bool {
+		if v := s.environment.GetVM(a.VmId); v != nil && a.State == migrationCompleted && a.EndUnixNs > a.StartUnixNs {
 			memoryBytes += float64(v.Spec.MemoryBytes)
 			seconds += time.Duration(a.EndUnixNs - a.StartUnixNs).Seconds()
 			plan.SampleCount++
@@ -120,7 +120,7 @@ func (c *Core) measureTransferRate(plan *apiv1.WavePlan) {
 }
 
 // addPlanBatch adds the batch's moves and their time, and that of the proofs if it ends a stage.
-func (c *Core) addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch) {
+func (s *Scheduler) addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch) {
 	var batchBytes, vcpuCount, longestBytes, canaryBytes uint64
 	for _, vms := range batch.VMs {
 		var hostBytes uint64
@@ -136,7 +136,7 @@ func (c *Core) addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch) {
 		plan.MigrationCount++
 	}
 	plan.RequiredMemoryBytes, plan.RequiredVcpuCount = max(plan.RequiredMemoryBytes, batchBytes), max(plan.RequiredVcpuCount, vcpuCount)
-	concurrency := min(uint64(plan.Policy.Concurrency), uint64(cmp.Or(c.config.MaxMigrations, maxConcurrency)))
+	concurrency := min(uint64(plan.Policy.Concurrency), uint64(cmp.Or(s.config.MaxMigrations, maxConcurrency)))
 	plan.EstimatedDurationNs += int64(float64(max(longestBytes, batchBytes/concurrency)+canaryBytes) / float64(plan.TransferBytesPerSecond) * float64(time.Second))
 	plan.StageHostCounts[len(plan.StageHostCounts)-1] += uint32(len(batch.VMs))
 	if batch.EndsStage {
