@@ -4,6 +4,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/ownership"
 )
 
@@ -21,12 +22,11 @@ type restartBackoff struct {
 }
 
 // restartIfLost requests an ordinary cold start, which waits for the hosts' binding answers.
-// It first asks the replicas, since an operator may have stopped the VM under records that are lost.
 func (c *Core) restartIfLost(v *vm) {
-	if !v.AutoRestart || v.attempt != nil || v.isStale() || ownership.GetVMState(v.Vm, nil) != apiv1.VmState_VM_STATE_LOST {
+	if !v.AutoRestart || v.attempt != nil || v.grants.IsStale() || ownership.GetVMState(v.Vm, nil) != apiv1.VmState_VM_STATE_LOST {
 		return
 	}
-	if v.NeedsManualStart || c.isAwaitingHolders(v, checkForStart) {
+	if _, err := v.grants.Authorize(grants.ForGrant); v.grants.NeedsManualStart() || c.waitForGrants(v, err) {
 		return
 	}
 	backoff := &v.restarts

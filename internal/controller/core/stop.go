@@ -21,7 +21,6 @@ const (
 	// latePowerOffTimeout is how long after a reboot's timeout a power-off still completes it. systemd gives a shutdown as long.
 	latePowerOffTimeout = 30 * time.Minute
 	stopFailurePrefix   = "the last stop failed: "
-	stopWithdrawnReason = "`vm start` withdrew the stop before a disk had recorded it"
 )
 
 // StopVM implements the operator API.
@@ -56,8 +55,6 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; %s; `vm reboot %[1]s --force` kills and boots it", request.Name, v.StopFailure, c.describeLatePowerOff(v))
 		case v.Stop == nil && v.mayRun():
 			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.StopFailure, "it was started again"), request.Name)
-		case v.Stop == nil && v.StopFailure == stopWithdrawnReason:
-			return false, status.Errorf(codes.Aborted, "the guest of VM %q has ended, but %s", request.Name, stopWithdrawnReason)
 		case v.Stop != nil && c.clock.IsDeadlineReached(deadline.Add(stopReplyDelay)):
 			reason, remedy := c.explainVM(v)
 			return false, status.Errorf(codes.Aborted, "VM %q has not stopped within %s, and the stop stays requested: %s; %s",
@@ -87,7 +84,6 @@ func (c *Core) describeLatePowerOff(v *vm) string {
 // handlePowerOff follows a power-off of the guest for which no stop is pending.
 func (c *Core) handlePowerOff(v *vm) {
 	if c.clock.Now().UnixNano() >= v.RebootDeadlineUnixNs {
-		c.requestStopMark(v)
 		return
 	}
 	v.Stop, v.StopFailure, v.RebootDeadlineUnixNs = &record.StopRequest{Restart: true}, "", 0
@@ -112,9 +108,7 @@ func (c *Core) checkRestart(v *vm) error {
 
 func (c *Core) requestStop(v *vm) *record.StopRequest {
 	v.Stop = cmp.Or(v.Stop, &record.StopRequest{})
-	v.orderedStop, v.StopFailure, v.RebootDeadlineUnixNs = v.Stop, "", 0
-	v.Stop.RequiresMark = v.Stop.RequiresMark || v.mayRestartAfterRollback()
-	c.beginStopCoverage(v)
+	v.StopFailure, v.RebootDeadlineUnixNs = "", 0
 	c.save(v.Vm)
 	return v.Stop
 }
@@ -132,7 +126,11 @@ func (c *Core) advanceStop(v *vm) {
 			c.vmQueue.Push(v)
 		}
 	}
-	if v.IsActive || v.attempt != nil || v.isStale() || c.isAwaitingHolders(v, selectStopCheck(v.Stop.GetDeleteDisks())) {
+	if v.IsActive || v.attempt != nil || v.grants.IsStale() {
+		return
+	}
+	permit, err := v.grants.AuthorizeStop(v.Stop.GetDeleteDisks())
+	if c.waitForGrants(v, err) {
 		return
 	}
 	if target := v.Start.GetTarget(); target != nil {
@@ -143,7 +141,7 @@ func (c *Core) advanceStop(v *vm) {
 				return
 			}
 			if k.reply.IsGrantUnused {
-				c.skipUnusedGrant(target.GrantNumber, v.disks)
+				v.grants.SkipUnusedGrant(target.GrantNumber)
 			}
 		}
 		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || h.IsConfirmedDown
@@ -153,13 +151,11 @@ func (c *Core) advanceStop(v *vm) {
 		c.save(v.Vm)
 	}
 	request := v.Stop
-	if (request.DeleteVm || !request.Restart) && c.isAwaitingStopMark(v) {
-		return
-	}
+	v.grants.CollectFinalPositions()
 	v.Stop, v.IsLost, v.Reason = nil, false, ""
 	c.save(v.Vm)
 	if request.DeleteVm {
-		c.removeVM(v, request.DeleteDisks)
+		c.removeVM(v, request.DeleteDisks, permit)
 	} else if request.Restart {
 		v.IsLost = true // If the start fails, nobody has asked for the VM to be stopped.
 		c.queueStart(v, "")

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
 )
@@ -28,19 +29,20 @@ const (
 // Disk is a disk's record with the replica groups of its segments.
 type Disk struct {
 	*record.Disk
+	writes      *writes.Group
 	groups      []*group
 	changeCount uint64
-	// isCreatedInTerm excludes that the record is outdated.
-	isCreatedInTerm bool
 	// isDeleted is set once it has no groups. formerStores had their replicas.
-	isDeleted    bool
-	formerStores []*Store
-	lastMark     stopMark
+	isDeleted      bool
+	formerStores   []*Store
+	finalPositions finalPositions
 	// importBytes is what a running import has reserved on each store.
 	importBytes map[*Store]int64
 	// tombstoneIncarnations are those of the stores that have reported the disk as deleted in this term.
 	tombstoneIncarnations map[uint64]bool
 }
+
+func (d *Disk) editRecord() *record.Disk { return writes.Edit(d.writes, d.Disk) }
 
 // GetSegmentBytes returns a power of two that splits a new disk into at most vdisk.MaxSegmentCount segments.
 func GetSegmentBytes(sizeBytes uint64, storeCount int, clusterSegmentCount uint64) uint64 {
@@ -97,7 +99,7 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
 
 // LoadDisk indexes a record at the start of a term.
 func (m *Manager) LoadDisk(value *record.Disk) *Disk {
-	d := &Disk{Disk: value, groups: make([]*group, len(value.Segments))}
+	d := &Disk{Disk: value, writes: m.config.Writes, groups: make([]*group, len(value.Segments))}
 	m.disks[d.Id] = d
 	d.upgradeExactState()
 	for index, config := range value.Segments {
@@ -118,7 +120,6 @@ func (m *Manager) LoadDisk(value *record.Disk) *Disk {
 // AddDisk saves a new record, and applies what the store nodes have reported of the disk.
 func (m *Manager) AddDisk(value *record.Disk) *Disk {
 	d := m.LoadDisk(value)
-	d.isCreatedInTerm = !value.IsRestored
 	m.config.Save(value)
 	for _, g := range d.groups {
 		m.queueGroup(g)
