@@ -15,11 +15,7 @@ func (c *Core) saveUEFIVariables(v *vm, h *host, report *nodepb.CopyReport) {
 	}
 	isOwner := v.Owner.GetHost() == h.Name && v.Owner.GrantNumber == report.GrantNumber
 	if a := v.attempt; isOwner || a != nil && a.destination == h && a.Id == report.AttemptId {
-		v.UefiVariables = variables
-		c.save(v.Vm)
-		if a != nil {
-			c.save(a.stored) // The VM's record may already have the arrival.
-		}
+		v.edit().UefiVariables = variables
 	}
 }
 
