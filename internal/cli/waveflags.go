@@ -39,7 +39,7 @@ func bindWaveFlags(command *cobra.Command) *waveFlags {
 	flags.Var((*settings.ByteCount)(&policy.BandwidthBytesPerSecond), "total-bandwidth", "limit on the whole wave's pre-copy, per second (default: none)")
 	flags.Uint32Var(&policy.MaxAttemptCount, "attempts", 0, "attempts per VM before its host fails (default 5)")
 	flags.Uint32Var(&f.failureBudget, "failure-budget", 0, "halt when more hosts than this have failed (default: 2% of the wave, rounded up)")
-	flags.Uint32Var(&f.pauseBudget, "pause-budget", 0, "halt when more pauses than this were in doubt or above --pause-limit (default 10)")
+	flags.Uint32Var(&f.pauseBudget, "pause-budget", 0, "halt when more pauses than this were in doubt, dropped network frames or were above --pause-limit (default 10)")
 	flags.Var((*DurationValue)(&policy.PauseLimitNs), "pause-limit", "longest pause that does not count against --pause-budget (default 100ms)")
 	flags.Uint32Var(&f.ioStallBudget, "io-stall-budget", 0, "halt when more attempts than this had an I/O stall above --io-stall-limit (default: no limit)")
 	flags.Var((*DurationValue)(&policy.IoStallLimitNs), "io-stall-limit", "longest I/O stall that does not count against --io-stall-budget (default 200ms)")

@@ -261,7 +261,8 @@ func (c *Core) buildHostView(h *host) *apiv1.Host {
 	view := &apiv1.Host{
 		Name: h.Name, IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, IsConfirmedDown: h.IsConfirmedDown,
 		BootId: h.BootId, HandoffAddress: h.HandoffAddress, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks,
-		MemoryBytes: h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: c.describeMaintenance(h),
+		NetworkStatuses: c.networks.ListStatuses(h.Name),
+		MemoryBytes:     h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: c.describeMaintenance(h),
 		VmCount: uint32(len(h.vms)), DrainId: h.WaveId, Controller: h.controller,
 		MachineId: h.getMachineID(), Refusal: c.refusals[h.Name], KernelVersion: h.KernelVersion, AgentVersion: h.AgentVersion,
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/networks"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/core/writes"
@@ -127,6 +128,7 @@ type Core struct {
 	vms         map[uint64]*vm
 	vmsByName   btree.Map[string, *vm]
 	vmsByNIC    map[nicKey]*vm
+	networks    networks.Registry
 	unknownVMs  map[uint64]*vm
 	requests    boundedSet[*record.Request]
 	tombstones  boundedSet[*record.Tombstone]
@@ -147,7 +149,7 @@ type Core struct {
 type counts struct {
 	connectedHosts, cordonedHosts, confirmedDownHosts int
 	occupiedSlots                                     int
-	vmsByState                                        [apiv1.VmState_VM_STATE_UNKNOWN + 1]int
+	vmsByState                                        [apiv1.VmState_VM_STATE_DISCONNECTED + 1]int
 }
 
 // Settle reconciles everything that the inputs since the last call have changed.

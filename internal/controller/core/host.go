@@ -132,6 +132,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
 	c.noteBoot(h, time.Duration(hello.UptimeNs))
 	c.counts.connectedHosts++
+	c.applyNetworkStatuses(h, hello.NetworkStatuses)
 	c.hostsByName.Set(name, h)
 	c.applyReleaseMark(h, hello.ReleaseMark)
 	c.noteNodeTerm(name, func() record.Record { return h.Host }, hello.HighestTerm)
@@ -168,6 +169,7 @@ func (c *Core) DisconnectHost(name string) {
 	h.releaseMark, h.isReleaseMarkPending = nil, false
 	h.disconnectTime = c.clock.Now()
 	c.counts.connectedHosts--
+	c.networks.RemoveHost(name)
 	c.queueHostAndVMs(h)
 }
 
@@ -191,6 +193,9 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 	switch body := message.Body.(type) {
 	case *nodepb.HostMessage_Copy:
 		c.applyCopyReport(h, body.Copy)
+	case *nodepb.HostMessage_Networks:
+		c.applyNetworkStatuses(h, body.Networks.GetStatuses())
+		c.queueHostAndVMs(h)
 	case *nodepb.HostMessage_Result:
 		c.applyResult(h, body.Result)
 	case *nodepb.HostMessage_ReleaseMark:

@@ -26,12 +26,12 @@ func (v *vm) getPlacement() *placement.VM {
 
 // updatePlacement passes the host's current state to the fleet.
 func (c *Core) updatePlacement(h *host) {
-	wasAvailable := h.load.IsAvailable()
+	wasAvailable, previousNetworks := h.load.IsAvailable(), h.load.Networks
 	c.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
-		IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, Tier: c.getTier(h), Networks: placement.NewNetworkSet(h.Networks),
+		IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, Tier: c.getTier(h), Networks: placement.NewNetworkSet(h.Networks, c.networks.ListStatuses(h.Name)...),
 	})
-	if h.load.IsAvailable() && !wasAvailable {
+	if h.load.IsAvailable() && (!wasAvailable || h.load.Networks != previousNetworks) {
 		c.requeueUnplacedVMs()
 	}
 }

@@ -130,12 +130,15 @@ func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 		HostCount: uint32(c.hostsByName.Len()), ConnectedHostCount: uint32(counts.connectedHosts), CordonedHostCount: uint32(counts.cordonedHosts),
 		StoreCount: uint32(c.storage.GetStores().Len()), ConnectedStoreCount: uint32(storageCounts.ConnectedStores),
 		DiskCount: uint32(len(c.disks)), SegmentCount: uint32(storageCounts.Segments), DegradedSegmentCount: uint32(storageCounts.DegradedSegments), WaitingSegmentCount: uint32(storageCounts.WaitingSegments),
-		VmCount:            uint32(len(c.vms)),
-		RunningVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_RUNNING]),
-		PausedVmCount:      uint32(counts.vmsByState[apiv1.VmState_VM_STATE_PAUSED]),
-		LostVmCount:        uint32(counts.vmsByState[apiv1.VmState_VM_STATE_LOST] + counts.vmsByState[apiv1.VmState_VM_STATE_UNKNOWN]),
-		CrashedVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_CRASHED]),
-		StalledVmCount:     uint32(counts.vmsByState[apiv1.VmState_VM_STATE_STALLED]),
+		VmCount:        uint32(len(c.vms)),
+		RunningVmCount: uint32(counts.vmsByState[apiv1.VmState_VM_STATE_RUNNING]),
+		PausedVmCount:  uint32(counts.vmsByState[apiv1.VmState_VM_STATE_PAUSED]),
+		LostVmCount:    uint32(counts.vmsByState[apiv1.VmState_VM_STATE_LOST] + counts.vmsByState[apiv1.VmState_VM_STATE_UNKNOWN]),
+		CrashedVmCount: uint32(counts.vmsByState[apiv1.VmState_VM_STATE_CRASHED]),
+		StalledVmCount: uint32(counts.vmsByState[apiv1.VmState_VM_STATE_STALLED]),
+
+		DisconnectedVmCount: uint32(counts.vmsByState[apiv1.VmState_VM_STATE_DISCONNECTED]),
+
 		OpenMigrationCount: uint32(c.openAttempts.Len()),
 	}
 	c.describeFeatures(result)

@@ -54,6 +54,8 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 			condition += "; " + v.Reason
 		}
 		return condition, fmt.Sprintf("`vm stop %s --force` and `vm start %s` boot it again", v.Spec.Name, v.Spec.Name)
+	case state == apiv1.VmState_VM_STATE_DISCONNECTED:
+		return condition, fmt.Sprintf("repair the host's network, or move the VM with `vm migrate %s`", v.Spec.Name)
 	case diskWait != "" && condition != "":
 		// The host knows which nodes it waits for, and only the controller knows why they fail.
 		return condition + "; " + diskWait, diskWaitRemedy
@@ -87,6 +89,8 @@ func (v *vm) getCondition() (state apiv1.VmState, reason string) {
 		return apiv1.VmState_VM_STATE_CRASHED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has crashed"))
 	case report.GetDiskStallReason() != "":
 		return apiv1.VmState_VM_STATE_STALLED, truncateReason(report.DiskStallReason)
+	case report.GetNetworkFault() != "":
+		return apiv1.VmState_VM_STATE_DISCONNECTED, truncateReason(report.NetworkFault)
 	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_SUSPENDED:
 		return apiv1.VmState_VM_STATE_SUSPENDED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has suspended itself"))
 	}

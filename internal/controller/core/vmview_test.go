@@ -34,6 +34,7 @@ func TestGuestConditionIsShown(t *testing.T) {
 		{&nodepb.CopyReport{State: running, GuestState: apiv1.GuestState_GUEST_STATE_SUSPENDED}, apiv1.VmState_VM_STATE_SUSPENDED, "suspended"},
 		{&nodepb.CopyReport{State: running, GuestState: apiv1.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "panic"}, apiv1.VmState_VM_STATE_CRASHED, "panic"},
 		{&nodepb.CopyReport{State: running, DiskStallReason: "no quorum"}, apiv1.VmState_VM_STATE_STALLED, "no quorum"},
+		{&nodepb.CopyReport{State: running, NetworkFault: "no carrier"}, apiv1.VmState_VM_STATE_DISCONNECTED, "no carrier"},
 		{&nodepb.CopyReport{HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_POWERED_OFF}, apiv1.VmState_VM_STATE_STOPPED, "powered itself off"},
 		{&nodepb.CopyReport{HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_CRASHED, GuestStateDetail: "KVM error"}, coretest.StateLost, "KVM error"},
 	} {

@@ -109,7 +109,7 @@ func (c *Core) advanceHealthCheck(member *waveHost) {
 
 // buildHealthCheck names only a disk with all of its replicas, so that a store outage fails no host.
 func (c *Core) buildHealthCheck(member *waveHost) *nodepb.CheckHealth {
-	check := &nodepb.CheckHealth{Specs: member.stored.SampleSpecs}
+	check := &nodepb.CheckHealth{PreviousNetworks: member.stored.PreviousNetworks, Specs: member.stored.SampleSpecs}
 	var disks []*disk
 	for _, id := range member.stored.SampleVmIds {
 		if v := c.vms[id]; v != nil {

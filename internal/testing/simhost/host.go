@@ -26,6 +26,10 @@ type Host struct {
 	CPUCount      uint32
 	Labels        map[string]string
 	Origin        *nodepb.Origin
+	// NetworkStatuses go into its next Hello.
+	NetworkStatuses []*apiv1.NetworkStatus
+	// AddedMetrics, if set, are merged into those of each attempt from the host.
+	AddedMetrics *apiv1.AttemptMetrics
 	// HandoffPort is that of the address in its next Hello. Messages go by name.
 	HandoffPort int
 	// IsIsolated drops every message to and from other hosts.
@@ -190,6 +194,7 @@ func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	h.link = link
 	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: fmt.Sprint(h.Name, ":", h.HandoffPort), MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks, Origin: h.Origin}
 	hello.ReleaseMark = cmp.Or(h.releaseMark, &nodepb.ReleaseMark{})
+	hello.NetworkStatuses = h.NetworkStatuses
 	hello.UptimeNs = max(int64(h.world.now.Sub(h.bootTime)), 1)
 	for _, v := range h.vms.Values() {
 		v.machine.AddToHello(hello)

@@ -116,6 +116,9 @@ func (v *hostVM) ReportCopy(report *nodepb.CopyReport) {
 }
 
 func (v *hostVM) ReportResult(result *apiv1.AttemptResult) {
+	if v.host.AddedMetrics != nil {
+		proto.Merge(result.Metrics, v.host.AddedMetrics)
+	}
 	v.host.send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
 }
 

@@ -58,7 +58,7 @@ func (e *Error) Error() string {
 	case causeOnlyLabelledHosts:
 		return "there is no " + hosts + " without a pool label, and the VM names no pool"
 	case causeNetwork:
-		return fmt.Sprintf("no %s with %s of free memory has %s", hosts, size, formatNetworks(spec))
+		return fmt.Sprintf("no %s with %s of free memory has %s", hosts, size, formatNetworks(e.VM))
 	case causeGroup:
 		return fmt.Sprintf("every host with %s of free memory has a VM of group %s", size, spec.Group)
 	case causeExclusion:
@@ -99,7 +99,7 @@ func (r *request) checkHost(h *Host) (errorCause, bool) {
 	switch {
 	case h.GetFreeBytes() < r.vm.Spec.MemoryBytes || slices.Contains(r.vm.boundHosts, h):
 		return causeMemory, false
-	case h.Networks.findMissing(r.vm.Spec) != "":
+	case h.Networks.findMissing(r.vm) != "":
 		return causeNetwork, false
 	case slices.Contains(r.peerHosts, h):
 		return causeGroup, false
@@ -208,8 +208,8 @@ func (h *Host) CheckCapacity(v *VM) error {
 		return fmt.Errorf("host %s is cordoned", h.Name)
 	case h.Pool != v.Spec.Pool:
 		return fmt.Errorf("host %s is in pool %q, and the VM is in pool %q", h.Name, h.Pool, v.Spec.Pool)
-	case h.Networks.findMissing(v.Spec) != "":
-		return fmt.Errorf("host %s does not have network %s", h.Name, h.Networks.findMissing(v.Spec))
+	case h.Networks.findMissing(v) != "":
+		return fmt.Errorf("host %s does not have %s", h.Name, formatNetwork(v, h.Networks.findMissing(v)))
 	case freeBytes < v.Spec.MemoryBytes && len(h.reservedVMs) > 0:
 		return fmt.Errorf("host %s has %s of free memory that no drain has reserved, and the VM needs %s", h.Name, humanize.IBytes(freeBytes), humanize.IBytes(v.Spec.MemoryBytes))
 	case freeBytes < v.Spec.MemoryBytes:

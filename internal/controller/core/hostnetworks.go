@@ -1,0 +1,14 @@
+package core
+
+import (
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
+)
+
+// applyNetworkStatuses answers with the host's peers, unless its agent reports no status. The caller updates its placement.
+func (c *Core) applyNetworkStatuses(h *host, statuses []*apiv1.NetworkStatus) {
+	if c.networks.SetStatuses(h.Name, h.HandoffAddress, statuses); len(statuses) > 0 {
+		peers := c.networks.SelectPeers(h.Name, func(name string) bool { return c.hosts[name].IsCordoned })
+		c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_SetNetworkPeers{SetNetworkPeers: peers}})
+	}
+}
