@@ -122,8 +122,8 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 
 // indexGrantedDisks protects the disks of a VM that cannot be adopted.
 func (c *Core) indexGrantedDisks(placeholder *vm, h *host, assignment *nodepb.Assignment) {
-	report, specs := h.reports[placeholder.Spec.Id], assignment.GetSpec().GetDisks()
-	for index, spec := range specs[:min(len(specs), len(assignment.GetDisks()), maxDisksPerVM)] {
+	report, specs := h.reports[placeholder.Spec.Id], assignment.GetSpec().ListStoreDisks()
+	for index, spec := range specs[:min(len(specs), len(assignment.GetDisks()), maxDisksPerVM+1)] {
 		if !c.isGrantOfCopy(assignment.Disks[index].Grant, spec.Id, h, report) {
 			continue
 		}
@@ -177,7 +177,7 @@ func (c *Core) verifyGrants(v *vm, h *host, reply *nodepb.CommandReply) (isValid
 		return false
 	}
 	diskAssignments := reply.Assignment.Disks
-	for index, d := range v.disks {
+	for index, d := range v.disks[:len(v.Spec.Disks)] { // adoptVariablesDisk checks the other one.
 		if index >= len(diskAssignments) || !c.isGrantOfCopy(diskAssignments[index].Grant, d.Id, h, report) {
 			c.config.Logger.Warn("ignoring a copy whose host has no signed grant",
 				"vm", v.Spec.Name, "disk", d.Name, "host", h.Name, "grant", report.GrantNumber)
@@ -203,12 +203,14 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 	}
 	for index, value := range diskRecords {
 		if c.disks[value.Id] == nil {
-			if _, isTaken := c.disksByName.Get(value.Name); isTaken {
+			if value.Id == spec.UefiVariablesDisk.GetId() {
+				value.Name = spec.Name + variablesDiskSuffix
+			} else if _, isTaken := c.disksByName.Get(value.Name); isTaken {
 				value.Name = formatUniqueName(value.Name, value.Id)
 			}
 			c.indexDisk(c.storage.AddDisk(value))
 		}
-		spec.Disks[index].Name = c.disks[value.Id].Name
+		spec.ListStoreDisks()[index].Name = c.disks[value.Id].Name
 	}
 	v := c.addVM(&record.Vm{
 		Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), IsActive: true, AutoRestart: assignment.AutoRestart,
@@ -232,14 +234,14 @@ func formatUniqueName(name string, id uint64) string {
 // word, so each disk needs a signed grant for the reported copy that no record has superseded.
 func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, assignment *nodepb.Assignment) (diskRecords []*record.Disk, err error) {
 	spec := assignment.GetSpec()
-	if spec.GetId() != report.VmId || len(assignment.GetDisks()) != len(spec.GetDisks()) {
-		return nil, fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", formatID(spec.GetId()), len(assignment.GetDisks()), len(spec.GetDisks()))
+	if spec.GetId() != report.VmId || len(assignment.GetDisks()) != len(spec.ListStoreDisks()) {
+		return nil, fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", formatID(spec.GetId()), len(assignment.GetDisks()), len(spec.ListStoreDisks()))
 	}
 	if err := c.validateSpecLimits(spec); err != nil {
 		return nil, err
 	}
-	for index, diskSpec := range spec.Disks {
-		if err := validateName("disk", diskSpec.Name); err != nil {
+	for index, diskSpec := range spec.ListStoreDisks() {
+		if err := validateName("disk", diskSpec.Name); err != nil && diskSpec != spec.UefiVariablesDisk {
 			return nil, err
 		}
 		switch known := c.disks[diskSpec.Id]; {

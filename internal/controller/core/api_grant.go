@@ -82,7 +82,7 @@ func (c *Core) endOperatorGrant(d *disk) {
 
 // endOperatorGrants ends the imports and exports of the disks of a VM that has a higher grant.
 func (c *Core) endOperatorGrants(v *vm) {
-	for _, diskSpec := range v.Spec.Disks {
+	for _, diskSpec := range v.Spec.ListStoreDisks() {
 		if d := c.disks[diskSpec.Id]; d != nil && d.OperatorGrantNumber != 0 {
 			c.endOperatorGrant(d)
 		}

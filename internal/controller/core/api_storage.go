@@ -73,7 +73,12 @@ func (c *Core) ListDisks(request *apiv1.ListDisksRequest) (*apiv1.ListDisksRespo
 			index.Set(d.Name, d)
 		}
 	}
-	views, token, err := listPage(index, request.Page, request.NamePrefix, (*disk).buildView)
+	views, token, err := listPage(index, request.Page, request.NamePrefix, func(d *disk) *apiv1.Disk {
+		if !d.isListed(request.NamePrefix) {
+			return nil
+		}
+		return d.buildView()
+	})
 	return &apiv1.ListDisksResponse{Disks: views, NextPageToken: token}, err
 }
 

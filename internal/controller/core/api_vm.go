@@ -90,6 +90,7 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		value.StoppedGrantNumber = value.LastGrantNumber
 		v := c.addVM(value)
 		c.attachDisks(v)
+		c.ensureVariablesDisk(v)
 		c.skipOtherDisksGrants(v)
 		c.requestStart(v, request.Host)
 		return spec.Id, nil
@@ -125,7 +126,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		return nil, err
 	}
 	spec := proto.CloneOf(requested)
-	spec.Id, spec.VcpuCount = 0, cmp.Or(spec.VcpuCount, 1)
+	spec.Id, spec.UefiVariablesDisk, spec.VcpuCount = 0, nil, cmp.Or(spec.VcpuCount, 1)
 	spec.GetQemu().SetDefaults()
 	for index, diskSpec := range spec.Disks {
 		diskSpec.Id, diskSpec.Name = 0, cmp.Or(diskSpec.Name, fmt.Sprintf("%s-%d", spec.Name, index))
@@ -154,7 +155,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 	if err := c.config.ValidateSpec(spec); err != nil {
 		return nil, newInvalidError("VM %q: %v", spec.Name, err)
 	}
-	return spec, c.completeNICs(spec)
+	return spec, cmp.Or(c.checkVariablesDiskFits(spec), c.completeNICs(spec))
 }
 
 // checkPlacement refuses a request at once if no host, or not the requested one, can take the VM.

@@ -68,6 +68,10 @@ func (c *Core) validateNewDisk(name string, sizeBytes uint64) error {
 	if err := c.validateNewDiskName(name); err != nil {
 		return err
 	}
+	return c.checkDiskCapacity()
+}
+
+func (c *Core) checkDiskCapacity() error {
 	if c.config.CheckRecordSpace != nil {
 		if err := c.config.CheckRecordSpace(); err != nil {
 			return status.Error(codes.ResourceExhausted, err.Error())

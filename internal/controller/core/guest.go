@@ -1,27 +1,8 @@
 package core
 
 import (
-	"bytes"
-
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/nodepb"
 )
-
-// saveUEFIVariables keeps what the VM's owner, or the destination that has just taken it, reports.
-func (c *Core) saveUEFIVariables(v *vm, h *host, report *nodepb.CopyReport) {
-	variables := report.UefiVariables
-	if len(variables) == 0 || len(variables) > apiv1.MaxUEFIVariablesBytes || bytes.Equal(variables, v.UefiVariables) {
-		return
-	}
-	isOwner := v.Owner.GetHost() == h.Name && v.Owner.GrantNumber == report.GrantNumber
-	if a := v.attempt; isOwner || a != nil && a.destination == h && a.Id == report.AttemptId {
-		v.UefiVariables = variables
-		c.save(v.Vm)
-		if a != nil {
-			c.save(a.stored) // The VM's record may already have the arrival.
-		}
-	}
-}
 
 func (c *Core) checkConsoleInput(v *vm, request *apiv1.ControlGuestRequest) error {
 	switch {

@@ -53,6 +53,9 @@ func (c *Core) reconcileOwnership(v *vm) {
 	}
 	for index, h := range hosts {
 		if decision.Copies[index].Claim == ownership.AcceptedClaim {
+			if facts[index].HasSignedGrants {
+				c.adoptVariablesDisk(v, h, c.requireDescription(v, h).Assignment)
+			}
 			c.setOwner(v, h, facts[index].Report)
 		}
 	}

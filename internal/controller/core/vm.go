@@ -74,7 +74,7 @@ type vm struct {
 
 // attachDisks completes addVM. It returns the first disk that has no record, or nil.
 func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
-	for index, spec := range v.Spec.Disks {
+	for index, spec := range v.Spec.ListStoreDisks() {
 		if v.disks[index] = c.disks[spec.Id]; v.disks[index] == nil {
 			return spec
 		}
@@ -88,7 +88,7 @@ func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 }
 
 func (c *Core) addVM(value *record.Vm) *vm {
-	v := &vm{Vm: value, disks: make([]*disk, len(value.Spec.Disks))}
+	v := &vm{Vm: value, disks: make([]*disk, len(value.Spec.ListStoreDisks()))}
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
 	c.indexNICs(v)
@@ -197,7 +197,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool) {
 	for _, d := range v.disks {
 		d.LastGrantNumber = d.getRecordedGrantNumber()
 		d.vm, d.RecordedGrantNumber, d.ExactGrantNumber = nil, nil, min(d.ExactGrantNumber, d.LastGrantNumber)
-		if deleteDisks {
+		if deleteDisks || d.hasUEFIVariables() {
 			c.removeDisk(d)
 		} else {
 			c.saveDisk(d)
@@ -255,6 +255,7 @@ func (c *Core) updateIndexes(v *vm) {
 
 // issueGrant reserves the next grant number of the VM's disks for h.
 func (c *Core) issueGrant(v *vm, h *host) *record.Holder {
+	c.ensureVariablesDisk(v)
 	v.LastGrantNumber++
 	c.endOperatorGrants(v)
 	c.save(v.Vm)

@@ -177,8 +177,10 @@ type Vm struct {
 	NeedsManualStart bool `protobuf:"varint,40,opt,name=needs_manual_start,json=needsManualStart,proto3" json:"needs_manual_start,omitempty"`
 	// The latest consecutive grants of attempts after which the source kept the VM. No copy runs under one.
 	FailedGrants *GrantRange `protobuf:"bytes,41,opt,name=failed_grants,json=failedGrants,proto3" json:"failed_grants,omitempty"`
-	// As in CopyReport.
+	// As in CopyReport, until a copy has stored them on spec.uefi_variables_disk.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
+	// No copy under a lower grant has spec.uefi_variables_disk.
+	VariablesDiskGrantNumber uint32 `protobuf:"varint,31,opt,name=variables_disk_grant_number,json=variablesDiskGrantNumber,proto3" json:"variables_disk_grant_number,omitempty"`
 	// Its last completed move, if a drain or a wave made it.
 	Arrival *WaveArrival `protobuf:"bytes,60,opt,name=arrival,proto3" json:"arrival,omitempty"`
 	// Its guest has crashed and is not known to have worked since, so a report of that is no new harm.
@@ -372,6 +374,13 @@ func (x *Vm) GetUefiVariables() []byte {
 		return x.UefiVariables
 	}
 	return nil
+}
+
+func (x *Vm) GetVariablesDiskGrantNumber() uint32 {
+	if x != nil {
+		return x.VariablesDiskGrantNumber
+	}
+	return 0
 }
 
 func (x *Vm) GetArrival() *WaveArrival {
@@ -1008,7 +1017,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x96\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xd5\n" +
 	"\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
@@ -1033,7 +1042,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\x12,\n" +
 	"\x12needs_manual_start\x18( \x01(\bR\x10needsManualStart\x12D\n" +
 	"\rfailed_grants\x18) \x01(\v2\x1f.drainless.record.v1.GrantRangeR\ffailedGrants\x12%\n" +
-	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12:\n" +
+	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12=\n" +
+	"\x1bvariables_disk_grant_number\x18\x1f \x01(\rR\x18variablesDiskGrantNumber\x12:\n" +
 	"\aarrival\x18< \x01(\v2 .drainless.record.v1.WaveArrivalR\aarrival\x12*\n" +
 	"\x11has_guest_crashed\x18= \x01(\bR\x0fhasGuestCrashed\x12!\n" +
 	"\fstop_failure\x18> \x01(\tR\vstopFailure\x125\n" +

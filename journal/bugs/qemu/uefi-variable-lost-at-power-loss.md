@@ -6,7 +6,7 @@
 
 **Partial fix.** The limit is now the same in bytes, 544 KiB per 30 s, and not in reports. Typical variables compress to about 4 KiB, so each change is sent within 250 ms.
 
-**Still open.** A write is lost if the host loses power before the controller has stored it: for 250 ms, or for as long as the agent or the controller is unreachable. Only a flash on the replicated store would close that. QEMU writes its flash one byte at a time with its global lock held, so a restart of the agent or a stall of the store would then freeze the guest, its NICs and its monitor.
+**What remained.** A write was lost if the host loses power before the controller has stored it: for 250 ms, or for as long as the agent or the controller is unreachable. Only a flash on the replicated store would close that. QEMU writes its flash one byte at a time with its global lock held, so a restart of the agent or a stall of the store would then freeze the guest, its NICs and its monitor.
 
 **Second attempt.** A write that cannot be saved must fail or wait. Both were tried with plain QEMU 7.2.22 and 11.1.4, and OVMF's first boot:
 
@@ -17,4 +17,6 @@
 
 So the only way to hold back a write freezes the whole VM, which could then be neither migrated nor shut down. A flash on the store would do that whenever its agent is down, and add 15,641 serial writes to a first boot. No fix is possible with this device that also keeps guests running without their agent. Another device would need other firmware.
 
-**Tests.** `TestEveryChangeOfSmallVariablesIsReportedWithinASecond`. `TestUEFIVariableSurvivesAPowerLossWithoutAnAgent` is an expected failure.
+**Fix.** That conclusion was wrong: only a guest that writes is frozen, and most writes need not wait. The variables are now [on the store](../../decisions/uefi-variables-on-the-store.md).
+
+**Test.** `TestUEFIVariableSurvivesAPowerLossWithoutAnAgent`.
