@@ -41,6 +41,7 @@ type agent struct {
 	priority      priority.Pauses
 	descriptors   descriptorBudget
 	floors        *floorTable
+	qemuSupport   qemuSupportReporter
 	// orphans maps the path of each copy that no record names to its VM id, until it is destroyed.
 	orphans sync.Map
 	// heldCopies maps a VM id to its *heldCopy.
@@ -172,7 +173,8 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 		ReleaseMark:    releaseMark,
 		Networks:       slices.Sorted(maps.Keys(a.config.Networks)),
 
-		NetworkStatuses: a.listBriefNetworkStatuses(),
+		CanReportQemuSupport: true,
+		NetworkStatuses:      a.listBriefNetworkStatuses(),
 	}
 	for _, v := range a.listVMs() {
 		v.update(func(machine *handoff.Machine) {

@@ -30,15 +30,19 @@ type boundedDriver struct {
 }
 
 func newDriver(config Config) vmm.Driver {
+	return &boundedDriver{launchSlots: semaphore.NewWeighted(launchSlotCount), Driver: drivers.New(newDriversConfig(config))}
+}
+
+func newDriversConfig(config Config) drivers.Config {
 	config.Sandbox.HiddenDirectories = []string{filepath.Dir(config.Credentials.KeyPath()), config.RuntimeDirectory}
 	if keyPath, err := filepath.EvalSymlinks(config.Credentials.KeyPath()); err == nil {
 		config.Sandbox.HiddenDirectories = append(config.Sandbox.HiddenDirectories, filepath.Dir(keyPath))
 	}
 	config.QEMU.Sandbox = config.Sandbox
-	return &boundedDriver{launchSlots: semaphore.NewWeighted(launchSlotCount), Driver: drivers.New(drivers.Config{
+	return drivers.Config{
 		Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory, Sandbox: config.Sandbox},
 		QEMU:    config.QEMU,
-	})}
+	}
 }
 
 func (d *boundedDriver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {

@@ -35,6 +35,10 @@ func (a *agent) checkHealth(command *nodepb.CheckHealth) error {
 	defer cancel()
 	var group errgroup.Group
 	group.Go(func() error { return a.network.CheckNetworks(ctx, command.PreviousNetworks) })
+	group.Go(func() error {
+		a.refreshQEMUSupport(ctx) // A patch may have replaced QEMU.
+		return nil
+	})
 	for _, tokens := range tokensByDisk {
 		group.Go(func() error { return volume.ProbeSegments(ctx, a.storePool, tokens) })
 	}

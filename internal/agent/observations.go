@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
@@ -13,6 +15,9 @@ type observations struct {
 	uefiGrantNumber uint32
 	diskImpact      *apiv1.DiskImpact
 	exitingVMMCount int
+	// qemuMachine is that of the instance with machineGrantNumber.
+	qemuMachine        []byte
+	machineGrantNumber uint32
 	// networkFault is that of the instance with networkGrantNumber.
 	networkFault       string
 	networkGrantNumber uint32
@@ -20,6 +25,9 @@ type observations struct {
 
 func (o *observations) addToReport(report *nodepb.CopyReport) {
 	report.DiskImpact, report.HasExitingVmm = o.diskImpact, o.exitingVMMCount > 0
+	if report.GrantNumber == o.machineGrantNumber && report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED {
+		report.QemuMachine = o.qemuMachine
+	}
 	if report.GrantNumber == o.networkGrantNumber && report.State == nodepb.CopyState_COPY_STATE_RUNNING {
 		report.NetworkFault = o.networkFault
 	}
@@ -65,4 +73,12 @@ func (v *vm) recordUEFIVariables(grantNumber uint32, compressed []byte) {
 func (v *vm) recordDiskImpact(impact *apiv1.DiskImpact) {
 	v.observations.diskImpact = impact
 	v.reportObservations()
+}
+
+func (v *vm) recordQEMUMachine(grantNumber uint32, machine *apiv1.QemuMachine) {
+	if grantNumber >= v.observations.machineGrantNumber {
+		encoded, _ := proto.Marshal(machine) // Its strings are valid UTF-8.
+		v.observations.qemuMachine, v.observations.machineGrantNumber = encoded, grantNumber
+		v.reportObservations()
+	}
 }

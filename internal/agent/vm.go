@@ -54,6 +54,7 @@ func newVM(a *agent, id uint64) *vm {
 
 		WaitForFrames:   a.waitForFrames,
 		BufferAccount:   a.bufferBudget.NewAccount(),
+		OnQEMUMachine:   v.recordQEMUMachine,
 		OnUEFIVariables: v.recordUEFIVariables,
 		OnExitingVMM:    v.countExitingVMM,
 		OnEnded:         v.saveEndState,

@@ -25,7 +25,7 @@ func bindQEMUFlags(flags *pflag.FlagSet) *qemuFlags {
 	flags.Var(f.vmm, "vmm", "virtual machine monitor: standin or qemu; required with --attach")
 	f.flags.Var(f.accelerator, "accelerator", "QEMU's accelerator: kvm, or tcg for software emulation")
 	f.flags.StringVar(&f.spec.CpuModel, "cpu-model", "", fmt.Sprintf(
-		"QEMU's CPU model, which every host of the VM must support in full (default: %s, or %s with tcg)", apiv1.DefaultKVMCPUModel, apiv1.DefaultTCGCPUModel))
+		"QEMU's CPU model as NAME[,+FEATURE][,-FEATURE], which every host of the VM must support in full (default: %s, or %s with tcg)", apiv1.DefaultKVMCPUModel, apiv1.DefaultTCGCPUModel))
 	f.firmware, f.cloudInit = newChoiceValue("bios", "uefi"), bindCloudInitFlags(f.flags)
 	f.flags.Var(f.firmware, "firmware", "QEMU's firmware: bios or uefi")
 	f.flags.StringVar(&f.spec.Kernel, "kernel", "", "kernel in the hosts' --image-directory (default: boot from the first disk)")

@@ -77,8 +77,10 @@ type Config struct {
 	Taps []*os.File
 	// IsIncoming is true when the state comes from a migration, not from a boot.
 	IsIncoming bool
-	// Description is the source's Instance.Describe, if it has sent one.
+	// Description is the source's Instance.Describe.
 	Description []byte
+	// CPU is that of the source's Instance.GetMachine, if it has sent one.
+	CPU *apiv1.QemuCpu
 	// OnGuestState is called from one goroutine whenever the state of a guest that
 	// can still run changes. It does not block, and may be nil.
 	OnGuestState func(state apiv1.GuestState, detail string)
@@ -158,8 +160,8 @@ type Process interface {
 type Migrator interface {
 	// Describe returns what a destination needs to launch the same machine.
 	Describe() []byte
-	// NeedsDescription reports whether a destination that ignores Describe would launch another machine.
-	NeedsDescription() bool
+	// GetMachine returns the virtual hardware of a QEMU guest, which is read-only, or nil.
+	GetMachine() *apiv1.QemuMachine
 	// Migrate copies the guest to stream until the rest fits the pause, pauses it
 	// and sends the rest. The driver chooses its rounds and any throttling.
 	Migrate(ctx context.Context, stream Stream, options MigrationOptions) error

@@ -40,6 +40,7 @@ const (
 	// that setQEMU has selected.
 	wrapperScript = `#!/bin/sh
 runtime_directory=${PWD%/copies/*}
+runtime_directory=${runtime_directory%/probe/*}
 for program in "$0-${runtime_directory##*/}" "$0-default" qemu-system-x86_64; do [ ! -e "$program" ] || break; done
 exec "$program" "$@" -qmp unix:test.sock,server=on,wait=off \
   -serial unix:shell.sock,server=on,wait=off -serial unix:heartbeat.sock,server=on,wait=off

@@ -16,7 +16,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/testing/fault"
-	"drainless/internal/testing/knownissue"
 )
 
 // The port writes with which a guest requests a change of its power state. Each only sets a flag for
@@ -69,19 +68,6 @@ func (v *testVM) migrateWithWriteAfterSave(portWrite string) *apiv1.Migration {
 		waitUntil(v.t, "QEMU has saved the guest", func() bool { return m.getMigrationStatus(v.t) == "completed" })
 		m.writePort(portWrite)
 	}))
-}
-
-// migrateWithWriteBeforeSave makes QEMU handle portWrite between its stop of the vCPUs and its save of the devices.
-func (v *testVM) migrateWithWriteBeforeSave(portWrite string) *apiv1.Migration {
-	m, err := dialMonitor(v.getDirectory())
-	require.NoError(v.t, err)
-	defer m.socket.Close()
-	require.NoError(v.t, m.execute("migrate-set-capabilities", `{"capabilities":[{"capability":"pause-before-switchover","state":true}]}`, nil))
-	id := v.startMigration(heldPauseOptions)
-	waitUntil(v.t, "QEMU waits before its save", func() bool { return m.getMigrationStatus(v.t) == "pre-switchover" })
-	m.writePort(portWrite)
-	_ = m.execute("migrate-continue", `{"state":"pre-switchover"}`, nil) // QEMU may have aborted.
-	return v.waitForMigration(id)
 }
 
 func TestResetAndPowerOffAtTheStopAreNotLost(t *testing.T) {
@@ -174,16 +160,5 @@ func TestGuestThatSuspendsAtTheStopSurvives(t *testing.T) {
 		migration := v.migrateWithWriteAfterSave(suspendPortWrite)
 		require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_COMPLETED, migration.State, migration.Reason)
 		v.requireSuspended("OK")
-
-		if c.qemuVersion != "7.2" {
-			return
-		}
-		migration = v.migrateWithWriteBeforeSave(suspendPortWrite)
-		var violation error
-		if migration.State != apiv1.MigrationState_MIGRATION_STATE_COMPLETED {
-			v.waitForState("lost")
-			violation = fmt.Errorf("the VM is lost: %s", v.getVM().Reason)
-		}
-		knownissue.ExpectIntermittentFailure(t, "suspend-at-stop-aborts-qemu", violation)
 	})
 }

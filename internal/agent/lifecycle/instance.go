@@ -62,6 +62,8 @@ type Host struct {
 	OnUEFIVariables func(grantNumber uint32, compressed []byte)
 	// OnEnded is a callback that precedes the removal of the directory of a copy that ends here. It may be nil.
 	OnEnded func(storeStates [][]byte)
+	// OnQEMUMachine is a callback for each launched or adopted QEMU.
+	OnQEMUMachine func(grantNumber uint32, machine *apiv1.QemuMachine)
 	// OnDiskImpact is a callback, and may be nil.
 	OnDiskImpact func(*apiv1.DiskImpact)
 }
@@ -130,7 +132,7 @@ func newInstance(host *Host, directory Directory, assignment *nodepb.Assignment)
 func Launch(host *Host, directory Directory, assignment *nodepb.Assignment, prepare *handoff.Message, done func(error)) *Instance {
 	i := newInstance(host, directory, assignment)
 	config := i.newVMMConfig(assignment)
-	config.IsIncoming, config.Description = prepare != nil, prepare.GetVmmDescription()
+	config.IsIncoming, config.Description, config.CPU = prepare != nil, prepare.GetVmmDescription(), prepare.GetQemuCpu()
 	var volumes *volume.Set
 	var guest vmm.Instance
 	i.addCall(&call{work: func(ctx context.Context) (err error) {
@@ -278,6 +280,9 @@ func (i *Instance) finishOpening(guest vmm.Instance, err error) {
 		return
 	}
 	i.guest = guest
+	if machine := guest.GetMachine(); machine != nil {
+		i.host.OnQEMUMachine(i.assignment.GrantNumber, machine)
+	}
 	i.addCall(&call{work: func(ctx context.Context) error {
 		i.host.Scheduler.WaitForSignal(ctx, guest.Exited(), task.NoTimeout)
 		return nil

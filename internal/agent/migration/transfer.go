@@ -132,7 +132,7 @@ func (t *Transfer) sendGuest(guest vmm.Instance, volumes *volume.Set) (err error
 	}
 	t.volumes = volumes
 	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)
-	prepare.Assignment, prepare.VmmDescription = command.Assignment, guest.Describe()
+	prepare.Assignment, prepare.VmmDescription, prepare.QemuCpu = command.Assignment, guest.Describe(), guest.GetMachine().GetCpu()
 	if err := t.link.SendPrepare(prepare); err != nil {
 		return err
 	}

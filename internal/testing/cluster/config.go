@@ -132,6 +132,7 @@ func (n *Node) buildArguments(faults fault.Settings) []string {
 		addFlag("etcd-cluster", plan.formatEtcdCluster())
 	}
 	if n.Role == pki.RoleHost {
+		addFlag("allow-unsafe-vmms", "true")
 		addFlag("vmm-path", strings.Join(config.VMMPaths, ","))
 		addFlag("unconfined-vmms", os.Getenv("DRAINLESS_HOST_UNCONFINED_VMMS")) // It describes the machine, not an installation.
 	}

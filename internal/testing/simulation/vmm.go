@@ -279,7 +279,7 @@ func (i *instance) Shutdown(ctx context.Context) error {
 
 func (i *instance) GetExitCause() (apiv1.GuestState, error) { return i.guest.exitState, nil }
 func (i *instance) Exited() <-chan struct{}                 { return i.guest.exited }
-func (i *instance) NeedsDescription() bool                  { return false }
+func (i *instance) GetMachine() *apiv1.QemuMachine          { return nil }
 func (i *instance) Describe() []byte                        { return nil }
 func (i *instance) GetLoadReport() []byte                   { return nil }
 func (i *instance) RaisePriority() (lower func())           { return func() {} }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	apiv1 "drainless/api/v1"
@@ -27,6 +28,12 @@ const (
 	panicDeviceID  = "panic"
 )
 
+// baseArguments start a paused and sandboxed QEMU without devices.
+var baseArguments = []string{
+	"-S", "-nodefaults", "-no-user-config", "-display", "none",
+	"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny",
+}
+
 func getRingSize(disk *apiv1.DiskSpec) uint32 { return 1 << bits.Len32(disk.QueueDepth-1) }
 
 func escapeOptionValue(value string) string { return strings.ReplaceAll(value, ",", ",,") }
@@ -36,27 +43,21 @@ func escapeOptionValue(value string) string { return strings.ReplaceAll(value, "
 func buildArguments(plan launchPlan) []string {
 	config, spec := plan.Config, plan.Spec.GetQemu()
 	accelerator, memoryBytes := "kvm", config.Spec.MemoryBytes+plan.machine.MemoryPaddingBytes
-	if spec.Accelerator == apiv1.Accelerator_ACCELERATOR_TCG {
+	if spec.UsesTCG() {
 		accelerator = "tcg,tb-size=128"
 	}
-	cpuOptions := []string{spec.GetEffectiveCPUModel()}
-	for _, name := range plan.disabledCPUFeatures {
-		cpuOptions = append(cpuOptions, name+"=off")
-	}
-	arguments := []string{
-		"-S", "-nodefaults", "-no-user-config", "-display", "none",
-		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny",
-		"-machine", plan.machine.MachineType + machineOptions,
+	arguments := append(slices.Clone(baseArguments),
+		"-machine", plan.machine.MachineType+machineOptions,
 		"-accel", accelerator,
-		"-cpu", strings.Join(cpuOptions, ","),
+		"-cpu", buildCPUOption(plan),
 		"-smp", fmt.Sprint(config.Spec.VcpuCount),
 		"-m", fmt.Sprintf("%dB", memoryBytes),
 		"-object", fmt.Sprintf("memory-backend-memfd,id=%s,size=%d,share=on,prealloc=on", memoryID, memoryBytes),
 		"-chardev", fmt.Sprintf("socket,id=qmp,fd=%d,server=on,wait=off", listenerDescriptor),
 		"-qmp", "chardev:qmp",
 		"-chardev", fmt.Sprintf("pipe,id=%s,path=%s", consoleID, escapeOptionValue(filepath.Join(config.Directory, serialFilePrefix))),
-		"-serial", "chardev:" + consoleID,
-	}
+		"-serial", "chardev:"+consoleID,
+	)
 	reconnectOption := "reconnect=1"
 	if plan.version.isAtLeast(9, 2) {
 		reconnectOption = "reconnect-ms=50"

@@ -3,6 +3,7 @@ package qemu
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,9 @@ import (
 	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/process/sandbox"
 )
+
+// maxProbeOutputBytes is about ten times the longest output of ProbeSupport.
+const maxProbeOutputBytes = 1 << 20
 
 // version is the version of a QEMU executable.
 type version struct{ major, minor int }
@@ -31,7 +35,7 @@ func (m *monitor) findBinary(ctx context.Context, directory string) (path string
 	}
 	var output []byte
 	if err == nil {
-		output, err = m.readVersionOutput(ctx, directory, path)
+		output, err = m.runToExit(ctx, directory, nil, path, "--version")
 	}
 	if err == nil {
 		_, text, _ := strings.Cut(string(output), "QEMU emulator version ")
@@ -48,7 +52,8 @@ func (m *monitor) findBinary(ctx context.Context, directory string) (path string
 	return path, found, nil
 }
 
-func (m *monitor) readVersionOutput(ctx context.Context, directory, binary string) ([]byte, error) {
+// runToExit returns the standard output and error of a confined QEMU. input must fit into a pipe.
+func (m *monitor) runToExit(ctx context.Context, directory string, input []byte, binary string, arguments ...string) ([]byte, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -57,10 +62,21 @@ func (m *monitor) readVersionOutput(ctx context.Context, directory, binary strin
 	defer writer.Close()
 	defer context.AfterFunc(ctx, func() { reader.Close() })()
 	getWriter := func() (*os.File, error) { return writer, nil }
-	openers := []process.Opener{func() (*os.File, error) { return os.Open(os.DevNull) }, getWriter, getWriter}
-	if err := sandbox.Start(ctx, m.newCommand(directory, binary, "--version"), openers); err != nil {
+	openInput := func() (*os.File, error) {
+		inputReader, inputWriter, err := os.Pipe()
+		if err != nil {
+			return nil, err
+		}
+		defer inputWriter.Close()
+		if _, err := inputWriter.Write(input); err != nil {
+			return nil, errors.Join(err, inputReader.Close())
+		}
+		return inputReader, nil
+	}
+	openers := []process.Opener{openInput, getWriter, getWriter}
+	if err := sandbox.Start(ctx, m.newCommand(directory, binary, arguments...), openers); err != nil {
 		return nil, err
 	}
-	output, err := io.ReadAll(io.LimitReader(reader, fifoCapacityBytes))
+	output, err := io.ReadAll(io.LimitReader(reader, maxProbeOutputBytes))
 	return output, cmp.Or(ctx.Err(), err, killProcess(directory))
 }

@@ -3,7 +3,6 @@ package qemu
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,23 +14,29 @@ import (
 	apiv1 "drainless/api/v1"
 )
 
-// machineFileName has the result of Describe.
+// machineFileName has the encoded result of GetMachine.
 const machineFileName = "qemu.machine"
 
 // Describe implements vmm.Instance.
 func (i *instance) Describe() []byte {
-	description, _ := proto.Marshal(i.machine) // Its strings are valid UTF-8.
+	machine := proto.CloneOf(i.machine)
+	machine.Cpu = nil                        // It travels as vmm.Config.CPU.
+	description, _ := proto.Marshal(machine) // Its strings are valid UTF-8.
 	return description
 }
 
-// NeedsDescription implements vmm.Instance. Only the guests that release 58714f6 has booted lack a panic device.
-func (i *instance) NeedsDescription() bool { return i.machine.HasPanicDevice }
+// GetMachine implements vmm.Instance.
+func (i *instance) GetMachine() *apiv1.QemuMachine { return i.machine }
 
 func (i *instance) saveMachine() error {
-	return os.WriteFile(filepath.Join(i.directory, machineFileName), i.Describe(), 0o600)
+	encoded, err := proto.Marshal(i.machine)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(i.directory, machineFileName), encoded, 0o600)
 }
 
-// loadMachine inspects a QEMU whose agent has saved no valid description.
+// loadMachine asks the process for whatever the saved description lacks.
 func (i *instance) loadMachine(ctx context.Context, spec *apiv1.VmSpec) error {
 	description, err := os.ReadFile(filepath.Join(i.directory, machineFileName))
 	if err == nil {
@@ -39,6 +44,8 @@ func (i *instance) loadMachine(ctx context.Context, spec *apiv1.VmSpec) error {
 	}
 	if err != nil {
 		_, err = i.inspectMachine(ctx, spec)
+	} else if i.machine.Cpu == nil {
+		_, err = i.inspectCPU(ctx, i.machine)
 	}
 	return err
 }
@@ -58,13 +65,14 @@ func (i *instance) getProperty(ctx context.Context, path, name string, value any
 // inspectMachine sets i.machine from the process itself.
 // It returns the features of the CPU model that the host lacks.
 func (i *instance) inspectMachine(ctx context.Context, spec *apiv1.VmSpec) (unavailableFeatures []string, err error) {
-	var cpus []struct {
-		Path string `json:"qom-path"`
-	}
-	if err := i.qmp.execute(ctx, "query-cpus-fast", nil, &cpus); err != nil || len(cpus) == 0 {
-		return nil, cmp.Or(err, errors.New("QEMU reports no vCPU"))
-	}
 	machine := &apiv1.QemuMachine{CpuModel: spec.GetQemu().GetEffectiveCPUModel()}
+	cpuPath, err := i.inspectCPU(ctx, machine)
+	if err != nil {
+		return nil, err
+	}
+	if unavailableFeatures, err = i.inspectCPUFeatures(ctx, cpuPath, spec.GetQemu().ParseCPUModel(), machine); err != nil {
+		return nil, err
+	}
 	var memoryBytes uint64
 	type device struct{ Name string }
 	var devices []device
@@ -72,10 +80,7 @@ func (i *instance) inspectMachine(ctx context.Context, spec *apiv1.VmSpec) (unav
 		i.getProperty(ctx, "/machine", "type", &machine.MachineType),
 		i.getProperty(ctx, "/objects/"+memoryID, "size", &memoryBytes),
 		i.inspectFirmware(ctx, spec.GetQemu(), machine),
-		i.getProperty(ctx, cpus[0].Path, "vendor", &machine.CpuVendor),
-		i.getProperty(ctx, cpus[0].Path, "unavailable-features", &unavailableFeatures),
 		i.qmp.execute(ctx, "qom-list", object{"path": "/machine/peripheral"}, &devices),
-		i.inspectCPUFeatures(ctx, cpus[0].Path, machine),
 		i.inspectDiskFeatures(ctx, machine),
 	); err != nil {
 		return nil, err
@@ -94,28 +99,6 @@ func (i *instance) inspectFirmware(ctx context.Context, spec *apiv1.QemuSpec, ma
 	return cmp.Or(
 		i.getProperty(ctx, "system.flash0[0]", "size", &machine.FirmwareBytes),
 		i.getProperty(ctx, "system.flash1[0]", "size", &machine.UefiVariablesBytes))
-}
-
-// inspectCPUFeatures asks the vCPU about each feature of its model, since the host or
-// the command line may have removed it.
-func (i *instance) inspectCPUFeatures(ctx context.Context, cpuPath string, machine *apiv1.QemuMachine) error {
-	var expansion struct{ Model struct{ Props object } }
-	if err := i.qmp.execute(ctx, "query-cpu-model-expansion", object{"type": "static", "model": object{"name": machine.CpuModel}}, &expansion); err != nil {
-		return err
-	}
-	for name, value := range expansion.Model.Props {
-		isEnabled, _ := value.(bool)
-		if !isEnabled {
-			continue
-		}
-		if err := i.getProperty(ctx, cpuPath, name, &isEnabled); err != nil {
-			return err
-		} else if isEnabled {
-			machine.CpuFeatures = append(machine.CpuFeatures, name)
-		}
-	}
-	slices.Sort(machine.CpuFeatures)
-	return nil
 }
 
 // inspectDiskFeatures uses commands that QEMU calls unstable. If it refuses them, the

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/compatibility"
 	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/process/sandbox"
 )
@@ -61,11 +62,14 @@ func (m *monitor) launchMachine(ctx context.Context, config vmm.Config) (guest *
 	if plan.machine, err = planMachine(config, plan.version); err != nil {
 		return nil, err
 	}
+	if err := checkSupport(plan.getRequirements(), m.newSupport(plan.version)); err != nil {
+		return nil, err
+	}
 	if guest, err = m.launchAndCheck(ctx, plan); err != nil || len(plan.machine.CpuFeatures) == 0 {
 		return guest, err
 	}
 	// Only a running QEMU can tell what a model such as "host" means here.
-	if plan.disabledCPUFeatures = subtractNames(guest.machine.CpuFeatures, plan.machine.CpuFeatures); len(plan.disabledCPUFeatures) == 0 {
+	if plan.disabledCPUFeatures = compatibility.SubtractNames(guest.machine.CpuFeatures, plan.machine.CpuFeatures); len(plan.disabledCPUFeatures) == 0 {
 		return guest, nil
 	}
 	if err := errors.Join(guest.Close(), m.Destroy(config.Directory)); err != nil {
@@ -101,12 +105,14 @@ func (m *monitor) launchAndCheck(ctx context.Context, plan launchPlan) (*instanc
 	guest.version = plan.version
 	unavailableFeatures, err := guest.inspectMachine(ctx, plan.Spec)
 	if err == nil {
-		err = cmp.Or(checkMachine(plan.machine, guest.machine, unavailableFeatures, plan.version), guest.inspectRingSizes(ctx, plan))
+		err = cmp.Or(m.checkMachine(plan, guest.machine, unavailableFeatures), guest.inspectRingSizes(ctx, plan))
 	}
 	if err != nil {
 		_ = guest.Close()
 		return nil, err
 	}
+	// The load gives the vCPUs the TSC frequency of the guest's boot.
+	guest.machine.Cpu = cmp.Or(plan.machine.Cpu, guest.machine.Cpu)
 	return guest, nil
 }
 

@@ -1,17 +1,16 @@
 package qemu
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/virtio/virtioblk"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/compatibility"
 )
 
 const (
@@ -22,8 +21,6 @@ const (
 	tcgPaddingBytes  = 8 << 10
 	maxFirmwareBytes = 16 << 20
 	sizeMaxFeature   = "VIRTIO_BLK_F_SIZE_MAX"
-	// maxListedNameCount bounds a list of features in an error.
-	maxListedNameCount = 12
 )
 
 var machineTypePattern = regexp.MustCompile(`^pc-q35-\d+\.\d+$`)
@@ -41,21 +38,15 @@ func selectMachineType(qemuVersion version) string {
 // planMachine returns the machine that a Launch with config must provide. Its zero
 // fields are left to this host's QEMU.
 func planMachine(config vmm.Config, qemuVersion version) (*apiv1.QemuMachine, error) {
-	isTCG := config.Spec.GetQemu().GetAccelerator() == apiv1.Accelerator_ACCELERATOR_TCG
-	needsPadding := isTCG && !qemuVersion.isAtLeast(9, 0)
-	machine := &apiv1.QemuMachine{MachineType: selectMachineType(qemuVersion), HasPanicDevice: true}
-	switch {
-	case len(config.Description) > 0:
-		described, err := decodeMachine(config.Description)
-		if err == nil && needsPadding && described.MemoryPaddingBytes == 0 {
-			err = fmt.Errorf("%w: a TCG guest that was booted on QEMU 9.0 or later cannot run on %s", vmm.ErrIncompatible, qemuVersion)
+	if config.IsIncoming {
+		machine, err := decodeMachine(config.Description)
+		if err == nil {
+			machine.Cpu = config.CPU
 		}
-		return described, err
-	case config.IsIncoming:
-		// A source that sends no description starts every guest in this way.
-		machine, needsPadding = &apiv1.QemuMachine{MachineType: oldestMachineType}, isTCG
+		return machine, err
 	}
-	if needsPadding {
+	machine := &apiv1.QemuMachine{MachineType: selectMachineType(qemuVersion), HasPanicDevice: true}
+	if config.Spec.GetQemu().UsesTCG() && !qemuVersion.isAtLeast(9, 0) {
 		machine.MemoryPaddingBytes = tcgPaddingBytes
 	}
 	return machine, nil
@@ -80,44 +71,35 @@ func decodeMachine(description []byte) (*apiv1.QemuMachine, error) {
 	return machine, nil
 }
 
-// GetExtraDiskFeatures implements vmm.Driver. A source that sends no description offers SIZE_MAX.
+// GetExtraDiskFeatures implements vmm.Driver. A guest that has booted with SIZE_MAX keeps it.
 func (m *monitor) GetExtraDiskFeatures(config vmm.Config) uint64 {
 	described, _ := decodeMachine(config.Description) // Launch reports an invalid one.
-	if config.IsIncoming && len(config.Description) == 0 || slices.Contains(described.GetDiskFeatures(), sizeMaxFeature) {
+	if slices.Contains(described.GetDiskFeatures(), sizeMaxFeature) {
 		return virtioblk.FeatureSizeMax
 	}
 	return 0
 }
 
-// checkMachine returns an error unless a QEMU that has launched as actual has all of
-// expected. unavailableFeatures are those of the CPU model that the host lacks.
-func checkMachine(expected, actual *apiv1.QemuMachine, unavailableFeatures []string, qemuVersion version) error {
-	missingCPUFeatures := subtractNames(expected.CpuFeatures, actual.CpuFeatures)
-	missingDiskFeatures := subtractNames(expected.DiskFeatures, actual.DiskFeatures)
-	var cause string
-	switch {
-	case len(expected.CpuFeatures) == 0 && len(unavailableFeatures) > 0:
-		cause = fmt.Sprintf("it lacks the features %s of --cpu-model %s", formatNames(unavailableFeatures), actual.CpuModel)
-	case actual.CpuVendor != cmp.Or(expected.CpuVendor, actual.CpuVendor):
-		cause = fmt.Sprintf("its CPU vendor is %s, and the guest was booted with %.20q", actual.CpuVendor, expected.CpuVendor)
-	case len(missingCPUFeatures) > 0:
-		cause = fmt.Sprintf("it lacks the CPU features %s, with which the guest was booted", formatNames(missingCPUFeatures))
-	case len(missingDiskFeatures) > 0 && len(actual.DiskFeatures) > 0:
-		cause = fmt.Sprintf("its QEMU %s lacks the disk features %s, with which the guest was booted; the VM can run there after 'vm stop' and 'vm start'",
-			qemuVersion, formatNames(missingDiskFeatures))
-	default:
-		return nil
-	}
-	return fmt.Errorf("%w: %s", vmm.ErrIncompatible, cause)
+func (p *launchPlan) getRequirements() compatibility.VM {
+	return compatibility.VM{Spec: p.Spec, IsRunning: p.IsIncoming, Machine: p.machine}
 }
 
-func subtractNames(names, removed []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(removed, name) })
+func checkSupport(required compatibility.VM, support *apiv1.QemuSupport) error {
+	if err := compatibility.CheckQEMU(required, support); err != nil {
+		return fmt.Errorf("%w: %w", vmm.ErrIncompatible, err)
+	}
+	return nil
 }
 
-func formatNames(names []string) string {
-	if len(names) > maxListedNameCount {
-		return fmt.Sprintf("%s and %d more", formatNames(names[:maxListedNameCount]), len(names)-maxListedNameCount)
+// checkMachine returns an error unless a QEMU that has launched as actual has all that plan
+// requires. unavailableFeatures are those of the CPU model that the host lacks.
+func (m *monitor) checkMachine(plan launchPlan, actual *apiv1.QemuMachine, unavailableFeatures []string) error {
+	required, support := plan.getRequirements(), m.newSupport(plan.version)
+	if !plan.IsIncoming {
+		required.Machine = proto.CloneOf(plan.machine)
+		required.Machine.CpuFeatures = unavailableFeatures
 	}
-	return strings.Join(names, ", ")
+	accelerator := &apiv1.AcceleratorSupport{CpuVendor: actual.CpuVendor, CpuFeatures: actual.CpuFeatures, Cpu: actual.Cpu, HasTscScaling: hasTSCScaling()}
+	support.Kvm, support.Tcg, support.DiskFeatures = accelerator, accelerator, actual.DiskFeatures
+	return checkSupport(required, support)
 }

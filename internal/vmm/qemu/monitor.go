@@ -36,6 +36,9 @@ type Config struct {
 	// UEFICodePath and UEFIVariablesPath are the firmware and the initial variables of a UEFI VM.
 	UEFICodePath, UEFIVariablesPath string
 	Sandbox                         sandbox.Policy
+	// AllowsUnsafeVMMs permits a Launch under TCG or with QEMU before 9.0. It is off because both can
+	// corrupt or lose a guest. Turn it on for tests without KVM. See journal/decisions/compatibility.md.
+	AllowsUnsafeVMMs bool
 	// Precopies may be nil.
 	Precopies *PrecopySet
 }
@@ -50,7 +53,7 @@ func (m *monitor) GetCapabilities(spec *apiv1.VmSpec) vmm.Capabilities {
 	return vmm.Capabilities{
 		Name: "QEMU", CanLeaveDisksStopped: true, CanExceedQueueDepth: true,
 		// With one vCPU, TCG translates a locked instruction to a plain load and store.
-		CanLoseNotifications: spec.GetQemu().GetAccelerator() == apiv1.Accelerator_ACCELERATOR_TCG && spec.GetVcpuCount() == 1,
+		CanLoseNotifications: spec.GetQemu().UsesTCG() && spec.GetVcpuCount() == 1,
 	}
 }
 

@@ -25,7 +25,7 @@ func launchScript(t *testing.T, version, body string) (directory string, err err
 }
 
 func TestFailedLaunchReportsQEMUsOutput(t *testing.T) {
-	directory, err := launchScript(t, "7.2.0", "echo no accelerator found >&2; exit 1")
+	directory, err := launchScript(t, "10.0.0", "echo no accelerator found >&2; exit 1")
 	require.ErrorContains(t, err, `QEMU printed "no accelerator found"`)
 	_, err = New(Config{}).Adopt(t.Context(), vmm.Config{Directory: directory})
 	require.ErrorIs(t, err, vmm.ErrNotRunning)
@@ -33,7 +33,7 @@ func TestFailedLaunchReportsQEMUsOutput(t *testing.T) {
 }
 
 func TestEndlessOutputIsBoundedAndDoesNotBlock(t *testing.T) {
-	_, err := launchScript(t, "7.2.0", "yes >&2")
+	_, err := launchScript(t, "10.0.0", "yes >&2")
 	require.ErrorContains(t, err, "QEMU printed")
 	require.Less(t, len(err.Error()), 4*maxOutputBytes)
 }

@@ -49,7 +49,7 @@ func (m *monitor) newCommand(directory, binary string, arguments ...string) sand
 		Environment:          []string{"PATH=" + os.Getenv("PATH")},
 		PIDFile:              filepath.Join(directory, pidFileName),
 		NeedsInstallation:    true,
-		WritablePaths:        []string{"/dev/kvm"},
+		WritablePaths:        []string{kvmDevicePath},
 		DeniesSchedulerCalls: true,
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 func TestHungWrapperIsKilled(t *testing.T) {
 	const hang = "exec 9> ../alive; sleep 600 & sleep 600"
-	for name, script := range map[string]string{"version": hang, "launch": "[ $1 != --version ] || exec echo QEMU emulator version 7.2\n" + hang} {
+	for name, script := range map[string]string{"version": hang, "launch": "[ $1 != --version ] || exec echo QEMU emulator version 10.0.0\n" + hang} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
 			binary, fifoPath := filepath.Join(directory, "wrapper"), filepath.Join(directory, "alive")

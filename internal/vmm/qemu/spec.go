@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -20,12 +21,16 @@ const (
 	maxQueueCount        = 256
 	minQueueDepth        = 4
 	maxQueueDepth        = 1024
+	maxCPUModelBytes     = 1024
 	maxCommandLineBytes  = 2047
 )
 
 // namePattern excludes path separators, and everything that QEMU's option
 // parser treats specially.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._+-]{0,127}$`)
+
+// cpuModelPattern matches a model's name, and then the features that are added or removed.
+var cpuModelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._+-]{0,127}(,[+-][a-z0-9][a-z0-9._-]*){0,64}$`)
 
 // ValidateSpec returns an error if QEMU cannot run vmSpec. It does not look at
 // the image directory, which differs between hosts.
@@ -34,13 +39,20 @@ func ValidateSpec(vmSpec *apiv1.VmSpec) error {
 	if spec == nil {
 		return errors.New("the VM is not a QEMU VM")
 	}
-	for _, field := range [][2]string{{"kernel", spec.Kernel}, {"initrd", spec.Initrd}, {"cpu_model", spec.CpuModel}} {
+	for _, field := range [][2]string{{"kernel", spec.Kernel}, {"initrd", spec.Initrd}} {
 		if field[1] != "" && !namePattern.MatchString(field[1]) {
 			return fmt.Errorf("%s is %.200q, expected a name without a directory that matches %s", field[0], field[1], namePattern)
 		}
 	}
+	model := spec.ParseCPUModel()
 	_, isKnownAccelerator := apiv1.Accelerator_name[int32(spec.Accelerator)]
 	switch {
+	case len(spec.CpuModel) > maxCPUModelBytes || !cpuModelPattern.MatchString(spec.GetEffectiveCPUModel()):
+		return fmt.Errorf("cpu_model is %.200q, expected NAME[,+FEATURE][,-FEATURE]... in at most %d bytes", spec.CpuModel, maxCPUModelBytes)
+	case slices.ContainsFunc(model.AddedFeatures, func(name string) bool { return slices.Contains(model.RemovedFeatures, name) }):
+		return fmt.Errorf("cpu_model is %.200q, expected no feature that is both added and removed", spec.CpuModel)
+	case slices.Contains(model.AddedFeatures, "invtsc"):
+		return errors.New("cpu_model adds invtsc, with which QEMU migrates no guest")
 	case !isKnownAccelerator:
 		return fmt.Errorf("accelerator is %d, expected KVM or TCG", spec.Accelerator)
 	case apiv1.Firmware_name[int32(spec.Firmware)] == "":

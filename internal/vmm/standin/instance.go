@@ -107,8 +107,8 @@ func (i *instance) hasRun() bool {
 // Describe returns nothing, because the spec defines the whole machine.
 func (i *instance) Describe() []byte { return nil }
 
-// NeedsDescription implements vmm.Instance.
-func (i *instance) NeedsDescription() bool { return false }
+// GetMachine implements vmm.Instance.
+func (i *instance) GetMachine() *apiv1.QemuMachine { return nil }
 
 // Pause stops the vCPUs and then the queues. If drain is not nil, it is called
 // between the two.
