@@ -37,6 +37,9 @@ const (
 
 // Cluster runs a core against simulated nodes and a simulated etcd, in virtual time.
 type Cluster struct {
+	// violations has the broken invariants that were reported.
+	violations map[string]bool
+
 	T      testing.TB
 	World  *simhost.World
 	Config core.Config
@@ -58,6 +61,7 @@ type Cluster struct {
 // Term is one core with its volatile surroundings. It is the core's Sink.
 type Term struct {
 	*Cluster
+	invariantState
 	Core *core.Core
 	// WrittenValues has the latest value of each key that the core has written, committed or not.
 	WrittenValues map[string][]byte
@@ -75,7 +79,7 @@ func SignInsecurely([]byte) []byte { return make([]byte, ed25519.SignatureSize) 
 func VerifyInsecurely(_, _ []byte) bool { return true }
 
 func NewCluster(t testing.TB, seed uint64, hostCount, storeCount int) *Cluster {
-	c := &Cluster{T: t, Etcd: map[string][]byte{}, Unreachable: map[string]bool{}}
+	c := &Cluster{T: t, violations: map[string]bool{}, Etcd: map[string][]byte{}, Unreachable: map[string]bool{}}
 	c.World = simhost.NewWorld(simhost.Config{
 		Seed: seed, Verifier: VerifyInsecurely, LinkLatency: NetworkLatency, StorageLatency: 5 * time.Millisecond, RebuildTime: 300 * time.Millisecond,
 		GetTransferTime: func(random *rand.Rand, _ *apiv1.VmSpec) time.Duration {
@@ -94,7 +98,7 @@ func NewCluster(t testing.TB, seed uint64, hostCount, storeCount int) *Cluster {
 		c.Stores = append(c.Stores, c.World.AddStore(fmt.Sprintf("store-%d", index), ""))
 	}
 	c.StartController()
-	c.Repeat(TickInterval, func() { c.Term.Apply(func(*core.Core) {}) })
+	c.Repeat(TickInterval, func() { c.Term.Apply(nil) })
 	c.Repeat(ReconnectDelay, c.connectNodes)
 	c.Repeat(time.Second, func() {
 		for _, s := range c.Stores {
@@ -102,7 +106,10 @@ func NewCluster(t testing.TB, seed uint64, hostCount, storeCount int) *Cluster {
 		}
 	})
 	c.Sleep(2 * ReconnectDelay)
-	t.Cleanup(func() { require.Empty(t, c.World.Violations) })
+	t.Cleanup(func() {
+		c.Sleep(quiescenceDelay + TickInterval)
+		require.Empty(t, c.World.Violations)
+	})
 	return c
 }
 
@@ -157,8 +164,14 @@ func (c *Cluster) StartController() {
 	config := c.Config
 	config.Sink, config.Random = started, rand.New(rand.NewPCG(c.World.Random.Uint64(), 0))
 	var err error
-	started.Core, err = core.New(config, c.DecodeRecords(), c.World.Now())
+	records := c.DecodeRecords()
+	started.Core, err = core.New(config, records, c.World.Now())
 	require.NoError(c.T, err)
+	started.residentRecords = map[string]residentRecord{}
+	for _, value := range records {
+		started.observeRecord(value)
+	}
+	started.Core.ObserveWrites(started.observeRecord)
 	started.Core.Start(c.World.Now())
 	c.Term = started
 }
@@ -175,13 +188,18 @@ func (c *Cluster) countStep() {
 	}
 }
 
-// Apply runs an input, unless the term is over.
+// Apply runs an input, unless the term is over. A nil input only advances the time.
 func (t *Term) Apply(input func(*core.Core)) {
 	if t != nil && t.Term == t {
 		t.Core.SetTime(t.World.Now())
 		t.Core.Settle()
-		input(t.Core)
-		t.Core.Settle()
+		if input != nil {
+			input(t.Core)
+			t.Core.Settle()
+			t.checkWrittenRecords()
+		} else {
+			t.checkQuiescence()
+		}
 	}
 }
 
@@ -190,6 +208,9 @@ func (t *Term) Write(changes []record.Change) {
 	groupBytes := 0
 	for _, change := range changes {
 		t.WrittenValues[change.Key] = change.Value
+		if change.Value == nil {
+			delete(t.residentRecords, change.Key)
+		}
 		groupBytes += len(change.Key) + len(change.Value)
 	}
 	require.LessOrEqual(t.T, groupBytes, 1<<20, "a group must fit one request to etcd")

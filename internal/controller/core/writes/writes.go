@@ -29,6 +29,9 @@ type Sink interface {
 
 // Group collects one atomic write and the effects that must follow it.
 type Group struct {
+	// Observe, if not nil, gets each record that Flush writes.
+	Observe func(record.Record)
+
 	sink           Sink
 	savedRecords   []record.Record
 	deletedRecords []record.Record
@@ -92,6 +95,9 @@ func (g *Group) Flush() {
 	if changeCount := len(g.savedRecords) + len(g.deletedRecords); changeCount > 0 {
 		changes := make([]record.Change, 0, changeCount)
 		for _, value := range g.savedRecords {
+			if g.Observe != nil {
+				g.Observe(value)
+			}
 			changes = append(changes, record.Encode(value))
 		}
 		for _, value := range g.deletedRecords {

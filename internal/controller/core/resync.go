@@ -1,0 +1,21 @@
+package core
+
+import "drainless/internal/controller/record"
+
+// QueueAllObjects makes the next Settle reconcile every VM, disk, host and open wave.
+// That changes no record unless an input has failed to queue an object that depends on it.
+func (c *Core) QueueAllObjects() {
+	for _, v := range c.vmsByName.Values() {
+		c.vmQueue.Push(v)
+	}
+	for _, d := range c.disksByName.Values() {
+		c.diskQueue.Push(d)
+	}
+	for _, h := range c.hostsByName.Values() {
+		c.hostQueue.Push(h)
+	}
+	c.queueOpenWaves()
+}
+
+// ObserveWrites passes each record to observe just before it is written.
+func (c *Core) ObserveWrites(observe func(record.Record)) { c.writes.Observe = observe }
