@@ -65,7 +65,7 @@ func (c *Core) reserveDiskGrant(d *disk, knownNumber uint32) uint32 {
 	grantNumber := max(d.getLastGrantNumber(), min(knownNumber, maxReportedGrantNumber)) + 1
 	if v := d.vm; v != nil {
 		// This grant may fence a copy on a host that was wrongly confirmed down, and nobody reports whether it did.
-		v.StoppedGrantNumber = max(v.StoppedGrantNumber, grantNumber-1)
+		v.edit().StoppedGrantNumber = max(v.StoppedGrantNumber, grantNumber-1)
 		c.raiseGrantNumber(v, grantNumber)
 	} else {
 		d.LastGrantNumber = grantNumber

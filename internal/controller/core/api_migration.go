@@ -48,12 +48,11 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 			c.supersedeAttempt(v)
 			c.updateIndexes(v)
 		}
-		v.Move = &record.MoveRequest{
+		v.edit().Move = &record.MoveRequest{
 			RequestId: requestID, Destination: request.Destination, Options: request.Options,
 			RemainingAttemptCount: cmp.Or(request.MaxAttemptCount, defaultMaxAttemptCount),
 		}
-		v.FailedAttemptCount, v.Reason, v.retryTime, v.placementDeadline = 0, "", c.clock.Now(), time.Time{}
-		c.save(v.Vm)
+		v.edit().FailedAttemptCount, v.edit().Reason, v.retryTime, v.placementDeadline = 0, "", c.clock.Now(), time.Time{}
 		return nil
 	})
 	var archives []*record.Archive
@@ -177,8 +176,7 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 			return 0, newEndedMigrationError(a.Id)
 		}
 		if hasRetries {
-			v.Move = nil
-			c.save(v.Vm)
+			v.edit().Move = nil
 		}
 		c.vmQueue.Push(v)
 		if open := v.attempt; open == a || open != nil && hasRetries {
@@ -212,9 +210,8 @@ func (c *Core) ResolveMigration(request *apiv1.ResolveMigrationRequest) (Query[*
 		if v.Stop != nil {
 			return 0, newStateError("VM %q is stopping; a forced stop discards its paused copy", a.VmName)
 		}
-		a.stored.IsDiscardRequested = true
-		c.save(a.stored)
-		v.Move = nil
+		a.edit().IsDiscardRequested = true
+		v.edit().Move = nil
 		c.requestStart(v, "")
 		return a.VmId, nil
 	})

@@ -200,7 +200,7 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 		}
 		if err == nil {
 			if v.Stop != nil {
-				v.Stop, v.IsLost, v.Reason, v.StopFailure = nil, false, "", stopWithdrawnReason
+				v.edit().Stop, v.edit().IsLost, v.edit().Reason, v.edit().StopFailure = nil, false, "", stopWithdrawnReason
 			}
 			c.requestStart(v, request.Host)
 		}
@@ -213,8 +213,7 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
 		if request.AutoRestart != nil {
-			v.AutoRestart, v.HadAutoRestart = *request.AutoRestart, v.HadAutoRestart || v.AutoRestart
-			c.save(v.Vm)
+			v.edit().AutoRestart, v.edit().HadAutoRestart = *request.AutoRestart, v.HadAutoRestart || v.AutoRestart
 		}
 		return nil
 	})
@@ -239,7 +238,8 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 				return err
 			}
 		}
-		stop := c.requestStop(v)
+		c.requestStop(v)
+		stop := v.edit().Stop
 		stop.Force, stop.Restart, stop.DeleteVm, stop.DeleteDisks = true, false, true, request.DeleteDisks
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -33,6 +34,7 @@ const (
 type attempt struct {
 	*apiv1.Migration
 	stored *record.Attempt
+	writes *writes.Group
 	// destination is nil for an attempt that this controller did not start.
 	source, destination *host
 	// wave is nil unless the attempt is open and belongs to one.
@@ -43,6 +45,8 @@ type attempt struct {
 }
 
 func isFinal(state apiv1.MigrationState) bool { return state >= migrationCompleted }
+
+func (a *attempt) edit() *record.Attempt { return writes.Edit(a.writes, a.stored) }
 
 func (a *attempt) isInDoubt() bool { return ownership.IsInDoubt(a.State) }
 
@@ -60,7 +64,7 @@ func (a *attempt) getRecord() *record.Attempt {
 }
 
 func (c *Core) addAttempt(stored *record.Attempt) *attempt {
-	a := &attempt{Migration: stored.Migration, stored: stored}
+	a := &attempt{Migration: stored.Migration, stored: stored, writes: c.writes}
 	c.attempts[a.Id] = a
 	c.residentAttempts.Load(a.Sequence, a)
 	c.lastSequence = max(c.lastSequence, a.Sequence)
@@ -89,7 +93,7 @@ func (c *Core) openAttempt(v *vm, a *attempt) {
 func (c *Core) startAttempt(v *vm, destination *host, migration *apiv1.Migration) {
 	holder := c.issueGrant(v, destination)
 	migration.Id, migration.Destination, migration.GrantNumber = holder.AttemptId, holder.Host, holder.GrantNumber
-	c.createAttempt(v, migration).stored.DestinationBootId = holder.BootId
+	c.createAttempt(v, migration).edit().DestinationBootId = holder.BootId
 }
 
 func (c *Core) createAttempt(v *vm, migration *apiv1.Migration) *attempt {
@@ -98,7 +102,7 @@ func (c *Core) createAttempt(v *vm, migration *apiv1.Migration) *attempt {
 	migration.AttemptNumber = v.FailedAttemptCount + 1
 	migration.State, migration.StartUnixNs = migrationInProgress, c.clock.Now().UnixNano()
 	a := c.addAttempt(&record.Attempt{Migration: migration, SourceBootId: v.Owner.BootId})
-	c.save(a.stored)
+	c.writes.Create(a.stored)
 	c.evictAttempts()
 	c.archiveAttempts()
 	return a
@@ -118,9 +122,8 @@ func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *nodepb.CopyR
 		c.createAttempt(v, &apiv1.Migration{Id: report.OutgoingAttemptId, GrantNumber: report.GrantNumber + 1})
 	default:
 		testhook.MarkBranch("controller.reopened_attempt")
-		a.State, a.EndUnixNs, a.Reason, a.isReopened = migrationInDoubt, 0, "", true
+		a.edit().Migration.State, a.edit().Migration.EndUnixNs, a.edit().Migration.Reason, a.isReopened = migrationInDoubt, 0, "", true
 		c.openAttempt(v, a)
-		c.save(a.stored)
 	}
 }
 
@@ -274,8 +277,7 @@ func (c *Core) getAttemptDeadline(a *attempt) time.Time {
 
 // requestCancellation ends an open attempt unless its source has released the VM.
 func (c *Core) requestCancellation(a *attempt) {
-	a.stored.IsCancelRequested = true
-	c.save(a.stored)
+	a.edit().IsCancelRequested = true
 	c.vmQueue.Push(c.vms[a.VmId])
 }
 
@@ -296,7 +298,7 @@ func (c *Core) settleDestination(v *vm, a *attempt) {
 		}
 	}
 	if outcome.IsUndelivered && !v.IsActive {
-		v.Reason = outcome.Reason
+		v.edit().Reason = outcome.Reason
 	}
 	if isFinal(outcome.State) {
 		c.closeAttempt(v, a, outcome.State, outcome.Reason)
@@ -304,8 +306,8 @@ func (c *Core) settleDestination(v *vm, a *attempt) {
 }
 
 func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reason string) {
-	a.State, a.Reason, a.EndUnixNs = state, reason, c.clock.Now().UnixNano()
-	a.Phase = apiv1.HandoffPhase_HANDOFF_PHASE_UNSPECIFIED
+	a.edit().Migration.State, a.edit().Migration.Reason, a.edit().Migration.EndUnixNs = state, reason, c.clock.Now().UnixNano()
+	a.edit().Migration.Phase = apiv1.HandoffPhase_HANDOFF_PHASE_UNSPECIFIED
 	v.attempt = nil
 	c.noteFailedGrant(v, a)
 	c.openAttempts.Delete(a.Sequence)
@@ -313,9 +315,7 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 		// The owner's unexpected attempt could not be handled while this one was open.
 		c.vmQueue.Push(v)
 	}
-	v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || a.source.IsConfirmedDown || a.destination != nil && a.destination.IsConfirmedDown
-	c.save(a.stored)
-	c.save(v.Vm)
+	v.edit().HasUnconfirmedCopy = v.HasUnconfirmedCopy || a.source.IsConfirmedDown || a.destination != nil && a.destination.IsConfirmedDown
 	if c.config.OnAttemptEnded != nil && !a.isReopened {
 		ended := proto.CloneOf(a.Migration)
 		c.writes.RunAfterWrite(func() { c.config.OnAttemptEnded(ended) })
@@ -325,8 +325,8 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	}
 	switch {
 	case state == migrationCompleted:
-		v.MigrationCount++
-		v.Move = nil
+		v.edit().MigrationCount++
+		v.edit().Move = nil
 		c.reportIfLost(v, a) // The copy may have ended before the source's result came.
 	case v.IsActive:
 		c.config.Logger.Info("an attempt has failed", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", reason)

@@ -84,7 +84,7 @@ func (c *Core) noteFailedGrant(v *vm, a *attempt) {
 		return
 	}
 	if v.FailedGrants == nil || v.FailedGrants.LastNumber+1 != a.GrantNumber {
-		v.FailedGrants = &record.GrantRange{FirstNumber: a.GrantNumber}
+		v.edit().FailedGrants = &record.GrantRange{FirstNumber: a.GrantNumber}
 	}
-	v.FailedGrants.LastNumber = a.GrantNumber
+	v.edit().FailedGrants.LastNumber = a.GrantNumber
 }

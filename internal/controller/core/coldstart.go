@@ -33,15 +33,13 @@ func (c *Core) requestStart(v *vm, requestedHost string) {
 // extendStartCoverage records that the grants of survey predate a start that was ordered in this term.
 func (c *Core) extendStartCoverage(v *vm, survey *segments.Survey) {
 	if start := v.Start; start != nil && v.isMeantToRun && survey.HighestGrantNumber > start.CoveredGrantNumber {
-		start.CoveredGrantNumber = survey.HighestGrantNumber
-		c.save(v.Vm)
+		v.edit().Start.CoveredGrantNumber = survey.HighestGrantNumber
 	}
 }
 
 func (c *Core) queueStart(v *vm, requestedHost string) {
-	v.Start = &record.StartRequest{RequestedHost: requestedHost}
+	v.edit().Start = &record.StartRequest{RequestedHost: requestedHost}
 	v.retryTime = time.Time{}
-	c.save(v.Vm)
 	c.vmQueue.Push(v)
 }
 
@@ -50,7 +48,7 @@ func (c *Core) queueStart(v *vm, requestedHost string) {
 func (c *Core) advanceStart(v *vm) {
 	start := v.Start
 	if index := slices.IndexFunc(v.disks, func(d *disk) bool { return d.IsDeleted() }); index >= 0 {
-		v.Reason = v.disks[index].DescribeWait()
+		v.edit().Reason = v.disks[index].DescribeWait()
 		c.abandonStart(v)
 		return
 	}
@@ -62,7 +60,7 @@ func (c *Core) advanceStart(v *vm) {
 		c.allowStart(v)
 	}
 	if v.NeedsManualStart {
-		v.Reason = "a start was cancelled: " + outdatedRecordReason
+		v.edit().Reason = "a start was cancelled: " + outdatedRecordReason
 		c.abandonStart(v)
 		return
 	}
@@ -71,7 +69,7 @@ func (c *Core) advanceStart(v *vm) {
 			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 		} else {
 			// A pending start would refuse the import that completes the disk.
-			v.Reason, v.wait = v.wait.Message, lifecycle.Wait{}
+			v.edit().Reason, v.wait = v.wait.Message, lifecycle.Wait{}
 			c.abandonStart(v)
 		}
 		return
@@ -81,7 +79,7 @@ func (c *Core) advanceStart(v *vm) {
 	}
 	target := c.getOrAddHost(start.Target.Host)
 	if target.hasLostBoot(start.Target.BootId) {
-		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || target.IsConfirmedDown
+		v.edit().HasUnconfirmedCopy = v.HasUnconfirmedCopy || target.IsConfirmedDown
 		c.failStart(v, target.Name+" rebooted or was confirmed down during the start")
 		return
 	}
@@ -97,9 +95,8 @@ func (c *Core) advanceStart(v *vm) {
 	c.sendRequest(k, func() *nodepb.HostCommand {
 		for _, name := range start.RequiredHosts {
 			if c.hosts[name].IsConfirmedDown {
-				start.PresumedDownHosts = addItem(start.PresumedDownHosts, name)
-				v.HasUnconfirmedCopy = true
-				c.save(v.Vm)
+				v.edit().Start.PresumedDownHosts = addItem(start.PresumedDownHosts, name)
+				v.edit().HasUnconfirmedCopy = true
 			}
 		}
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{
@@ -131,10 +128,10 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 		c.failStart(v, err.Error())
 		return false
 	}
-	start.Target = c.issueGrant(v, target)
-	v.StartGrantNumber = start.Target.GrantNumber
+	v.edit().Start.Target = c.issueGrant(v, target)
+	v.edit().StartGrantNumber = start.Target.GrantNumber
 	if v.Owner != nil && !v.hasOwnerReportedEnd() {
-		start.RequiredHosts = addItem(start.RequiredHosts, v.Owner.Host)
+		v.edit().Start.RequiredHosts = addItem(start.RequiredHosts, v.Owner.Host)
 	}
 	// The next VM must see this one's memory as used.
 	c.updateIndexes(v)
@@ -173,12 +170,11 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 	}
 	for _, name := range reply.UnclearedHosts {
 		if validateName("host", name) == nil {
-			start.RequiredHosts = addItem(start.RequiredHosts, name)
+			v.edit().Start.RequiredHosts = addItem(start.RequiredHosts, name)
 		}
 	}
 	if len(start.RequiredHosts) > requiredCount {
 		testhook.MarkBranch("controller.uncleared_hosts")
-		c.save(v.Vm)
 		c.vmQueue.Push(v)
 		return
 	}
@@ -194,16 +190,15 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 func (c *Core) failStart(v *vm, reason string) {
 	start := v.Start
 	if start.Target != nil {
-		start.RequiredHosts = addItem(start.RequiredHosts, start.Target.Host)
-		start.FailedHost, start.Target = start.Target.Host, nil
+		v.edit().Start.RequiredHosts = addItem(start.RequiredHosts, start.Target.Host)
+		v.edit().Start.FailedHost, v.edit().Start.Target = start.Target.Host, nil
 	}
-	v.Reason = reason
+	v.edit().Reason = reason
 	v.retryTime = c.clock.Now().Add(c.getBackoff(start.FailureCount, maxStartBackoff))
-	if start.FailureCount++; start.FailureCount == maxStartFailureCount {
+	if v.edit().Start.FailureCount++; start.FailureCount == maxStartFailureCount {
 		c.config.Logger.Warn("a cold start has failed", "vm", v.Spec.Name, "reason", reason)
 		c.abandonStart(v)
 	}
-	c.save(v.Vm)
 	c.vmQueue.Push(v)
 }
 
@@ -211,8 +206,7 @@ func (c *Core) abandonStart(v *vm) {
 	if len(v.Start.PresumedDownHosts) > 0 {
 		v.supersedePresumedDownCopies()
 	}
-	v.Start = nil
-	c.save(v.Vm)
+	v.edit().Start = nil
 	c.vmQueue.Push(v)
 }
 
@@ -220,11 +214,11 @@ func (c *Core) abandonStart(v *vm) {
 // v.Start is gone. A copy under the last grant has no successor, so it can still become the owner.
 func (v *vm) supersedePresumedDownCopies() {
 	if ownership.GetStopScope(v.Vm) == nil {
-		v.StopScope = &record.StopScope{OtherHostsGrantNumber: v.StoppedGrantNumber}
+		v.edit().StopScope = &record.StopScope{OtherHostsGrantNumber: v.StoppedGrantNumber}
 	}
 	for _, name := range v.Start.PresumedDownHosts {
-		v.StopScope.Hosts = addItem(v.StopScope.Hosts, name)
+		v.edit().StopScope.Hosts = addItem(v.StopScope.Hosts, name)
 	}
-	v.StoppedGrantNumber = max(v.StoppedGrantNumber, v.LastGrantNumber-1)
-	v.StopScope.StoppedGrantNumber = v.StoppedGrantNumber
+	v.edit().StoppedGrantNumber = max(v.StoppedGrantNumber, v.LastGrantNumber-1)
+	v.edit().StopScope.StoppedGrantNumber = v.StoppedGrantNumber
 }

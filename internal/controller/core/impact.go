@@ -24,10 +24,7 @@ func (c *Core) applyDiskImpact(v *vm, h *host, report *nodepb.CopyReport) {
 	if a == nil || a.DiskImpact != nil || a.VmId != v.Spec.Id || h.Name != a.Source && h.Name != a.Destination {
 		return
 	}
-	a.DiskImpact = &apiv1.DiskImpact{StallNs: impact.StallNs, MaxLatencyNs: impact.MaxLatencyNs, RequestCount: impact.RequestCount, SlowRequestCount: impact.SlowRequestCount}
-	if c.save(a.stored); a == v.attempt {
-		c.save(v.Vm) // The attempt's record may already have the arrival.
-	}
+	a.edit().Migration.DiskImpact = &apiv1.DiskImpact{StallNs: impact.StallNs, MaxLatencyNs: impact.MaxLatencyNs, RequestCount: impact.RequestCount, SlowRequestCount: impact.SlowRequestCount}
 	if c.config.OnDiskImpact != nil {
 		c.config.OnDiskImpact(a.DiskImpact)
 	}
@@ -66,8 +63,7 @@ func (c *Core) watchDiskImpact(a *attempt) {
 		if a.DiskImpact != nil || w.EndUnixNs != 0 || v == nil || !v.IsActive || v.Owner.AttemptId != a.Id {
 			return
 		}
-		if a.stored.IsStallUnreported = true; c.attempts[a.Id] == a {
-			c.save(a.stored)
+		if a.edit().IsStallUnreported = true; c.attempts[a.Id] == a {
 		}
 		c.countIOStall(w, fmt.Sprintf("%s has not reported the stall of VM %s within %s", a.Destination, a.VmName, unreportedStallTimeout))
 		c.endGroup()

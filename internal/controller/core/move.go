@@ -36,9 +36,8 @@ func (c *Core) advanceMove(v *vm) {
 		v.placementDeadline = time.Time{}
 		c.startAttempt(v, destination, &apiv1.Migration{RequestId: move.RequestId, Options: move.Options})
 	case c.clock.IsDeadlineReached(v.placementDeadline):
-		v.Move = nil
-		v.Reason = fmt.Sprintf("a migration was given up at %s, after %s without a destination: %v", c.clock.Now().UTC().Format(time.RFC3339), placementTimeout, err)
-		c.save(v.Vm)
+		v.edit().Move = nil
+		v.edit().Reason = fmt.Sprintf("a migration was given up at %s, after %s without a destination: %v", c.clock.Now().UTC().Format(time.RFC3339), placementTimeout, err)
 		c.vmQueue.Push(v)
 	default:
 		v.wait.Message = fmt.Sprintf("waiting for a destination: %v", err)
@@ -47,13 +46,13 @@ func (c *Core) advanceMove(v *vm) {
 }
 
 func (c *Core) recordMoveFailure(v *vm, failed *attempt) {
-	v.Reason = fmt.Sprintf("the attempt to move to %s failed: %s", failed.Destination, failed.Reason)
+	v.edit().Reason = fmt.Sprintf("the attempt to move to %s failed: %s", failed.Destination, failed.Reason)
 	v.retryTime = c.clock.Now().Add(c.getBackoff(v.FailedAttemptCount, maxAttemptBackoff))
-	v.FailedAttemptCount++
+	v.edit().FailedAttemptCount++
 	if move := v.Move; move != nil {
 		willRepeat := failed.Result.GetIsFailurePermanent() && (move.Destination != "" || failed.Result.FailureSide == apiv1.FailureSide_FAILURE_SIDE_SOURCE)
-		if move.RemainingAttemptCount--; move.RemainingAttemptCount == 0 || willRepeat {
-			v.Move = nil
+		if v.edit().Move.RemainingAttemptCount--; move.RemainingAttemptCount == 0 || willRepeat {
+			v.edit().Move = nil
 		}
 	}
 }

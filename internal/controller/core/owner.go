@@ -42,7 +42,7 @@ func (c *Core) reconcileOwnership(v *vm) {
 
 	hasSuccessor := slices.ContainsFunc(decision.Copies, func(d ownership.CopyDecision) bool { return d.Claim == ownership.AcceptedClaim })
 	if decision.OwnerEndReason != "" {
-		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || owner.IsConfirmedDown
+		v.edit().HasUnconfirmedCopy = v.HasUnconfirmedCopy || owner.IsConfirmedDown
 		if !hasSuccessor {
 			if v.attempt == nil && !owner.hasLostBoot(v.Owner.BootId) {
 				// The copy did not end there, or the owner would have said so.

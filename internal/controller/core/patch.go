@@ -230,7 +230,7 @@ func (c *Core) countLongPause(a *attempt) {
 	if w == nil || w.patch == nil || a.stored.IsLongPause {
 		return
 	}
-	a.stored.IsLongPause = true
+	a.edit().IsLongPause = true
 	w.stored.LongPauseCount++
 	c.save(w.stored)
 	if w.stored.ChargedPauseCount++; w.stored.ChargedPauseCount > w.patch.GetPauseBudget() {
@@ -370,8 +370,7 @@ func (c *Core) admitHost(member *waveHost) {
 	h := member.host
 	for _, v := range h.vms {
 		if v.FailedAttemptCount > 0 && v.Move == nil {
-			v.FailedAttemptCount = 0
-			c.save(v.Vm)
+			v.edit().FailedAttemptCount = 0
 			c.endGroup()
 		}
 	}

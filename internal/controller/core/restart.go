@@ -2,9 +2,6 @@ package core
 
 import (
 	"time"
-
-	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/core/ownership"
 )
 
 const (
@@ -20,13 +17,10 @@ type restartBackoff struct {
 	nextTime time.Time
 }
 
-// restartIfLost requests an ordinary cold start, which waits for the hosts' binding answers.
+// restartLostVM requests an ordinary cold start, which waits for the hosts' binding answers.
 // It first asks the replicas, since an operator may have stopped the VM under records that are lost.
-func (c *Core) restartIfLost(v *vm) {
-	if !v.AutoRestart || v.attempt != nil || v.isStale() || ownership.GetVMState(v.Vm, nil) != apiv1.VmState_VM_STATE_LOST {
-		return
-	}
-	if v.NeedsManualStart || c.isAwaitingHolders(v, checkForStart) {
+func (c *Core) restartLostVM(v *vm) {
+	if c.isAwaitingHolders(v, checkForStart) {
 		return
 	}
 	backoff := &v.restarts

@@ -67,7 +67,7 @@ func (v *vm) lacksGrant(grantNumber uint32) bool {
 
 // markHandedOn is for a VM that has left its owner in an attempt that the records lack.
 func (c *Core) markHandedOn(v *vm) {
-	v.Staleness, c.staleVMs = record.Staleness_STALENESS_CERTAIN, append(c.staleVMs, v)
+	v.edit().Staleness, c.staleVMs = record.Staleness_STALENESS_CERTAIN, append(c.staleVMs, v)
 	v.isMeantToRun = v.isMeantToRun && v.Start != nil
 	c.requireManualStart(v)
 	c.distrustRecords(v.disks...)
@@ -76,8 +76,7 @@ func (c *Core) markHandedOn(v *vm) {
 // requireManualStart follows a proof that the record of v is outdated.
 func (c *Core) requireManualStart(v *vm) {
 	if !v.isMeantToRun && !v.NeedsManualStart {
-		v.NeedsManualStart = true
-		c.save(v.Vm)
+		v.edit().NeedsManualStart = true
 	}
 }
 
@@ -125,8 +124,7 @@ func (c *Core) updateStaleness(v *vm) {
 // A mark follows the end of a boot, so it is not about one that this term has seen run.
 func (c *Core) applyUnrecordedStop(v *vm) {
 	if v.IsLost && !v.isMeantToRun && v.attempt == nil && v.Start == nil && v.unrecordedStopNumber > v.Owner.GetGrantNumber() {
-		v.IsLost, v.Reason = false, "the controllers' records were outdated, and the VM was stopped or deleted since, or its disk was copied, so it does not start by itself"
-		c.save(v.Vm)
+		v.edit().IsLost, v.edit().Reason = false, "the controllers' records were outdated, and the VM was stopped or deleted since, or its disk was copied, so it does not start by itself"
 	}
 }
 

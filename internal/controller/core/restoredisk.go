@@ -101,8 +101,7 @@ func (c *Core) raiseGrantNumber(v *vm, grantNumber uint32) {
 			c.saveDisk(d)
 		}
 	}
-	v.LastGrantNumber = grantNumber
-	c.save(v.Vm)
+	v.edit().LastGrantNumber = grantNumber
 }
 
 // noteGrantNumber makes the next grant exceed one that a host knows, after a new survey if the record lacks it.
@@ -301,9 +300,8 @@ func (c *Core) applySurvey(d *disk, survey *segments.Survey) {
 	}
 	c.extendStartCoverage(v, survey)
 	if number := min(survey.GetSupersedingGrantNumber(), maxReportedGrantNumber); number > recordedNumber && number-1 > v.StoppedGrantNumber {
-		v.StoppedGrantNumber = number - 1
+		v.edit().StoppedGrantNumber = number - 1
 		v.isMeantToRun = v.isMeantToRun && v.Start != nil
-		c.save(v.Vm)
 	}
 	for _, grant := range survey.Grants {
 		if grant.IsForOperator() && grant.Number == survey.HighestGrantNumber {

@@ -43,7 +43,8 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 				return err
 			}
 		}
-		stop := c.requestStop(v)
+		c.requestStop(v)
+		stop := v.edit().Stop
 		stop.Restart = request.Restart
 		stop.Force, stop.DeadlineUnixNs = stop.Force || request.Force, max(stop.DeadlineUnixNs, deadline.UnixNano())
 		return nil
@@ -73,8 +74,7 @@ func (v *vm) mayRun() bool { return v.IsActive || v.attempt != nil }
 
 // withdrawStop ends v.Stop while the VM runs. A command that waits for the stop fails with reason.
 func (c *Core) withdrawStop(v *vm, reason string) {
-	v.Stop, v.Reason, v.StopFailure = nil, reason, reason
-	c.save(v.Vm)
+	v.edit().Stop, v.edit().Reason, v.edit().StopFailure = nil, reason, reason
 }
 
 func (c *Core) describeLatePowerOff(v *vm) string {
@@ -90,8 +90,7 @@ func (c *Core) handlePowerOff(v *vm) {
 		c.requestStopMark(v)
 		return
 	}
-	v.Stop, v.StopFailure, v.RebootDeadlineUnixNs = &record.StopRequest{Restart: true}, "", 0
-	c.save(v.Vm)
+	v.edit().Stop, v.edit().StopFailure, v.edit().RebootDeadlineUnixNs = &record.StopRequest{Restart: true}, "", 0
 }
 
 // checkRestart refuses a reboot that would undo a pending stop, or leave the VM stopped.
@@ -110,13 +109,11 @@ func (c *Core) checkRestart(v *vm) error {
 	return nil
 }
 
-func (c *Core) requestStop(v *vm) *record.StopRequest {
-	v.Stop = cmp.Or(v.Stop, &record.StopRequest{})
-	v.orderedStop, v.StopFailure, v.RebootDeadlineUnixNs = v.Stop, "", 0
-	v.Stop.RequiresMark = v.Stop.RequiresMark || v.mayRestartAfterRollback()
+func (c *Core) requestStop(v *vm) {
+	v.edit().Stop = cmp.Or(v.Stop, &record.StopRequest{})
+	v.orderedStop, v.edit().StopFailure, v.edit().RebootDeadlineUnixNs = v.Stop, "", 0
+	v.edit().Stop.RequiresMark = v.Stop.RequiresMark || v.mayRestartAfterRollback()
 	c.beginStopCoverage(v)
-	c.save(v.Vm)
-	return v.Stop
 }
 
 // advanceStop ends the VM's copy once no attempt or cold start can create another.
@@ -126,7 +123,7 @@ func (c *Core) advanceStop(v *vm) {
 		if k.reply.GetError() != "" && !v.Stop.Force && c.clock.IsDeadlineReached(time.Unix(0, v.Stop.DeadlineUnixNs).Add(-callRetryDelay)) {
 			if v.Stop.Restart {
 				// The guest has had its power button pressed, and may only be slow.
-				v.RebootDeadlineUnixNs = c.clock.Now().Add(latePowerOffTimeout).UnixNano()
+				v.edit().RebootDeadlineUnixNs = c.clock.Now().Add(latePowerOffTimeout).UnixNano()
 			}
 			c.withdrawStop(v, stopFailurePrefix+truncateReason(k.reply.Error))
 			c.vmQueue.Push(v)
@@ -146,22 +143,20 @@ func (c *Core) advanceStop(v *vm) {
 				c.skipUnusedGrant(target.GrantNumber, v.disks)
 			}
 		}
-		v.HasUnconfirmedCopy = v.HasUnconfirmedCopy || h.IsConfirmedDown
+		v.edit().HasUnconfirmedCopy = v.HasUnconfirmedCopy || h.IsConfirmedDown
 	}
 	if v.Start != nil || v.StoppedGrantNumber < v.LastGrantNumber {
-		v.Start, v.StoppedGrantNumber = nil, max(v.StoppedGrantNumber, v.LastGrantNumber)
-		c.save(v.Vm)
+		v.edit().Start, v.edit().StoppedGrantNumber = nil, max(v.StoppedGrantNumber, v.LastGrantNumber)
 	}
 	request := v.Stop
 	if (request.DeleteVm || !request.Restart) && c.isAwaitingStopMark(v) {
 		return
 	}
-	v.Stop, v.IsLost, v.Reason = nil, false, ""
-	c.save(v.Vm)
+	v.edit().Stop, v.edit().IsLost, v.edit().Reason = nil, false, ""
 	if request.DeleteVm {
 		c.removeVM(v, request.DeleteDisks)
 	} else if request.Restart {
-		v.IsLost = true // If the start fails, nobody has asked for the VM to be stopped.
+		v.edit().IsLost = true // If the start fails, nobody has asked for the VM to be stopped.
 		c.queueStart(v, "")
 	}
 }

@@ -10,7 +10,7 @@ func (c *Core) beginStopCoverage(v *vm) {
 	if c.getOwnerReport(v).GetState() == copyRunning {
 		return
 	}
-	v.Stop.CoversAllGrants = v.isStale()
+	v.edit().Stop.CoversAllGrants = v.isStale()
 	c.surveyUnaccountedDisks(v)
 }
 
@@ -29,12 +29,10 @@ func (c *Core) extendStopCoverage(v *vm, survey *segments.Survey) {
 		return
 	}
 	if survey.HighestGrantNumber > stop.CoveredGrantNumber && v.lacksGrant(survey.HighestGrantNumber) {
-		stop.CoveredGrantNumber = survey.HighestGrantNumber
-		c.save(v.Vm)
+		v.edit().Stop.CoveredGrantNumber = survey.HighestGrantNumber
 	}
 	if stop.CoversAllGrants && survey.Coverage > segments.NoQuorum {
-		stop.CoversAllGrants = false
-		c.save(v.Vm)
+		v.edit().Stop.CoversAllGrants = false
 	}
 }
 

@@ -160,8 +160,7 @@ func (c *Core) sendStopMark(d *disk) {
 			d.NeedsStopMark = false
 			c.saveDisk(d)
 			if v := d.vm; v != nil && v.Stop.GetRequiresMark() {
-				v.Stop.RequiresMark = false
-				c.save(v.Vm)
+				v.edit().Stop.RequiresMark = false
 			}
 		}
 		c.queueDiskAndVM(d)

@@ -28,7 +28,7 @@ func newStorageState(diskCount int) storageState {
 
 func (c *Core) loadStores(records []record.Record) {
 	c.storage = segments.New(segments.Config{
-		Environment: storageEnvironment{c}, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
+		Environment: storageEnvironment{c}, Writes: c.writes, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
 		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds,
 	}, selectRecords[*record.Store](records))
 }
@@ -69,7 +69,6 @@ func (c *Core) findStoreOutageCause(name string, isDown func(name string) bool) 
 type storageEnvironment struct{ c *Core }
 
 func (e storageEnvironment) GetTime() time.Time               { return e.c.clock.Now() }
-func (e storageEnvironment) Save(value record.Record)         { e.c.save(value) }
 func (e storageEnvironment) EndWrite()                        { e.c.endGroup() }
 func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
 

@@ -13,7 +13,7 @@ func (c *Core) canSupersedeAttempt(v *vm) bool {
 // supersedeAttempt requires canSupersedeAttempt.
 func (c *Core) supersedeAttempt(v *vm) {
 	a := v.attempt
-	v.Move, v.UnfencedSources = nil, addItem(v.UnfencedSources, a.Source)
+	v.edit().Move, v.edit().UnfencedSources = nil, addItem(v.UnfencedSources, a.Source)
 	c.indexUnfencedSources(v)
 	c.closeAttempt(v, a, migrationAbandoned, describeSupersededAttempt(a.Destination))
 }
@@ -36,10 +36,7 @@ func (c *Core) releaseUnfencedSources(v *vm) {
 		return
 	}
 	c.unindexUnfencedSources(v)
-	v.UnfencedSources = nil
-	if c.save(v.Vm); v.attempt != nil {
-		c.save(v.attempt.stored) // The VM's record may already have the arrival.
-	}
+	v.edit().UnfencedSources = nil
 }
 
 func (c *Core) unindexUnfencedSources(v *vm) {

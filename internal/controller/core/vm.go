@@ -11,6 +11,7 @@ import (
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/workqueue"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -32,7 +33,8 @@ const (
 type vm struct {
 	*record.Vm
 	workqueue.Entry
-	disks []*disk
+	writes *writes.Group
+	disks  []*disk
 	// attempt is the open attempt. A VM has at most one, and no cold start proceeds during it.
 	attempt *attempt
 
@@ -72,6 +74,8 @@ type vm struct {
 	vmSchedule
 }
 
+func (v *vm) edit() *record.Vm { return writes.Edit(v.writes, v.Vm) }
+
 // attachDisks completes addVM. It returns the first disk that has no record, or nil.
 func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 	for index, spec := range v.Spec.ListStoreDisks() {
@@ -88,7 +92,7 @@ func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 }
 
 func (c *Core) addVM(value *record.Vm) *vm {
-	v := &vm{Vm: value, disks: make([]*disk, len(value.Spec.ListStoreDisks()))}
+	v := &vm{Vm: value, writes: c.writes, disks: make([]*disk, len(value.Spec.ListStoreDisks()))}
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
 	c.indexNICs(v)
@@ -156,35 +160,22 @@ func (c *Core) reconcileVM(v *vm) {
 	if !isOwnerUndecided {
 		c.releaseUnfencedSources(v)
 	}
-	report := c.getOwnerReport(v)
-	if v.Start != nil && report.GetState() == copyRunning {
-		v.Start = nil
-		c.save(v.Vm)
-	}
-	if v.Move != nil && v.attempt == nil && (!v.IsActive || v.Stop != nil) {
-		v.Move = nil
-		c.save(v.Vm)
-	}
-	if !isOwnerUndecided {
-		c.restartIfLost(v)
+	action := c.updateIntent(v, isOwnerUndecided)
+	if action != lifecycle.AdvanceStop && !isOwnerUndecided && v.attempt == nil && v.isPowerOffUnmarked() {
+		c.waitForPowerOffMark(v)
+		action = lifecycle.AwaitReport
 	}
 	var readyWave *wave
-	switch {
-	case isOwnerUndecided:
-	case v.Stop != nil:
+	switch action {
+	case lifecycle.AdvanceStop:
 		c.advanceStop(v)
-	case v.attempt != nil:
-	case v.isPowerOffUnmarked():
-		c.waitForPowerOffMark(v)
-	case v.Start != nil && !v.IsActive:
+	case lifecycle.AdvanceStart:
 		c.advanceStart(v)
-	case report.GetState() == copyRunning && report.OutgoingAttemptId == 0:
-		if v.Move != nil {
-			c.advanceMove(v)
-		} else {
-			readyWave = c.getDrainingWave(v)
-			c.scheduleReconcile(v, v.retryTime)
-		}
+	case lifecycle.AdvanceMove:
+		c.advanceMove(v)
+	case lifecycle.OfferToWave:
+		readyWave = c.getDrainingWave(v)
+		c.scheduleReconcile(v, v.retryTime)
 	}
 	c.updateWaveEntry(v, readyWave)
 	c.dropUnrequiredCalls(v)
@@ -256,9 +247,8 @@ func (c *Core) updateIndexes(v *vm) {
 // issueGrant reserves the next grant number of the VM's disks for h.
 func (c *Core) issueGrant(v *vm, h *host) *record.Holder {
 	c.ensureVariablesDisk(v)
-	v.LastGrantNumber++
+	v.edit().LastGrantNumber++
 	c.endOperatorGrants(v)
-	c.save(v.Vm)
 	return &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: v.LastGrantNumber, AttemptId: c.newID()}
 }
 

@@ -88,8 +88,8 @@ func (c *Core) attributeFailure(v *vm, a *attempt) {
 		}
 	}
 	if side != apiv1.FailureSide_FAILURE_SIDE_SOURCE && a.destination != nil {
-		v.FailedDestinations = append(removeItem(v.FailedDestinations, a.Destination), a.Destination)
-		v.FailedDestinations = slices.Delete(v.FailedDestinations, 0, max(0, len(v.FailedDestinations)-avoidedDestinationCount))
+		v.edit().FailedDestinations = append(removeItem(v.FailedDestinations, a.Destination), a.Destination)
+		v.edit().FailedDestinations = slices.Delete(v.FailedDestinations, 0, max(0, len(v.FailedDestinations)-avoidedDestinationCount))
 		c.countDestinationFailure(a)
 	}
 }
@@ -132,14 +132,14 @@ func (c *Core) countDestinationFailure(a *attempt) {
 // recordArrival follows a completed attempt.
 func (c *Core) recordArrival(v *vm, a *attempt) {
 	h := a.destination
-	if v.Arrival = nil; h == nil {
+	if v.edit().Arrival = nil; h == nil {
 		return
 	}
 	h.destinationFailures = destinationFailures{}
 	c.updatePlacement(h)
 	member := c.getPatchedMember(h)
 	if a.wave != nil {
-		v.Arrival = &record.WaveArrival{WaveId: a.wave.Id, AttemptId: a.Id, UnixNs: c.clock.Now().UnixNano()}
+		v.edit().Arrival = &record.WaveArrival{WaveId: a.wave.Id, AttemptId: a.Id, UnixNs: c.clock.Now().UnixNano()}
 		if h.waveHost != nil && h.waveHost.wave == a.wave {
 			member = h.waveHost
 		}

@@ -84,8 +84,7 @@ func (c *Core) updateGuestCrash(v *vm) {
 		hasCrashed = !c.clock.IsDeadlineReached(v.recoveryTime)
 	}
 	if hasCrashed != v.HasGuestCrashed && !v.isDeleted {
-		v.HasGuestCrashed = hasCrashed
-		c.save(v.Vm)
+		v.edit().HasGuestCrashed = hasCrashed
 		c.vmQueue.Push(v)
 	}
 }

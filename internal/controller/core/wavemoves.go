@@ -200,8 +200,7 @@ func (c *Core) startWaveAttempt(v *vm, source *host, w *wave) {
 		return
 	}
 	if err := c.checkVMOptions(v, w.attemptOptions); err != nil {
-		v.Reason, c.editMoveFailures(v).IsPermanent = err.Error(), true
-		c.save(v.Vm)
+		v.edit().Reason, c.editMoveFailures(v).IsPermanent = err.Error(), true
 		c.vmQueue.Push(v)
 		return
 	}

@@ -44,7 +44,7 @@ func (g *group) recordReplacedVoter(s *Store, voter *record.Member) {
 	isVoter := func(member *record.Member) bool { return isSameDirectory(member, voter) }
 	if voter.Incarnation != 0 && !slices.ContainsFunc(g.Members, isVoter) && !slices.ContainsFunc(g.ReplacedVoters, isVoter) &&
 		!slices.Contains(s.AbandonedIncarnations, voter.Incarnation) {
-		g.ReplacedVoters = append(g.ReplacedVoters, voter)
+		g.edit().ReplacedVoters = append(g.ReplacedVoters, voter)
 	}
 }
 
@@ -253,8 +253,7 @@ func (m *Manager) abandonReplacedVoters(s *Store) bool {
 	isAbandoned := func(voter *record.Member) bool { return voter.Store == s.Name && m.isDirectoryAbsent(voter) }
 	groups := m.listMatchingGroups(func(g *group) bool { return slices.ContainsFunc(g.ReplacedVoters, isAbandoned) })
 	for _, g := range groups {
-		g.ReplacedVoters = slices.DeleteFunc(g.ReplacedVoters, isAbandoned)
-		m.config.Save(g.disk.Disk)
+		g.edit().ReplacedVoters = slices.DeleteFunc(g.ReplacedVoters, isAbandoned)
 		m.config.EndWrite()
 		m.queueGroup(g)
 	}
@@ -268,9 +267,8 @@ func (m *Manager) abandonFormerReplicas(s *Store) error {
 	}
 	for _, g := range m.listGroupsLeftBy(s) {
 		m.addReplacedCounts(g, -1)
-		g.ReplacedStores = slices.DeleteFunc(g.ReplacedStores, func(name string) bool { return name == s.Name })
+		g.edit().ReplacedStores = slices.DeleteFunc(g.ReplacedStores, func(name string) bool { return name == s.Name })
 		m.addReplacedCounts(g, 1)
-		m.config.Save(g.disk.Disk)
 		m.config.EndWrite()
 		m.queueGroup(g)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
 )
@@ -28,6 +29,7 @@ const (
 // Disk is a disk's record with the replica groups of its segments.
 type Disk struct {
 	*record.Disk
+	writes      *writes.Group
 	groups      []*group
 	changeCount uint64
 	// isCreatedInTerm excludes that the record is outdated.
@@ -97,7 +99,7 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
 
 // LoadDisk indexes a record at the start of a term.
 func (m *Manager) LoadDisk(value *record.Disk) *Disk {
-	d := &Disk{Disk: value, groups: make([]*group, len(value.Segments))}
+	d := &Disk{Disk: value, writes: m.config.Writes, groups: make([]*group, len(value.Segments))}
 	m.disks[d.Id] = d
 	d.upgradeExactState()
 	for index, config := range value.Segments {
@@ -119,7 +121,7 @@ func (m *Manager) LoadDisk(value *record.Disk) *Disk {
 func (m *Manager) AddDisk(value *record.Disk) *Disk {
 	d := m.LoadDisk(value)
 	d.isCreatedInTerm = !value.IsRestored
-	m.config.Save(value)
+	m.config.Writes.Create(value)
 	for _, g := range d.groups {
 		m.queueGroup(g)
 	}

@@ -27,21 +27,20 @@ func (g *group) getNextGeneration() uint32 {
 // noteReportedDirectory follows an admitted Hello. remembered is the earlier position of its incarnation, or nil.
 func (m *Manager) noteReportedDirectory(s *Store, remembered *nodepb.StorePosition, reports []*nodepb.SegmentReport) {
 	if s.Position.Incarnation == s.AwaitedIncarnation || remembered == nil && slices.ContainsFunc(reports, m.isCurrentVoter) {
-		s.AwaitedIncarnation = 0
+		s.edit().AwaitedIncarnation = 0
 	}
 	if s.isMountMissing {
 		return
 	}
 	hasRestartedUnobserved := m.unreportedStores.Contains(s.Name) && !isSameBoot(s.Position, remembered)
-	s.MayHaveMissedRecovery = len(reports) > 0 && (s.MayHaveMissedRecovery || hasRestartedUnobserved)
+	s.edit().MayHaveMissedRecovery = len(reports) > 0 && (s.MayHaveMissedRecovery || hasRestartedUnobserved)
 	m.unreportedStores.Delete(s.Name)
 }
 
 // endWaitForReport follows evidence, or an operator's statement, that s has no data which the records lack.
 func (m *Manager) endWaitForReport(s *Store) {
-	s.AwaitedIncarnation = 0
+	s.edit().AwaitedIncarnation = 0
 	m.unreportedStores.Delete(s.Name)
-	m.config.Save(s.Store)
 	m.queueGroupsOf(s)
 }
 
@@ -78,8 +77,7 @@ func (m *Manager) checkMissedRecovery(s *Store) {
 		return own.group.countVoters(func(r *replica) bool { return r.hasData() && !r.store.MayHaveMissedRecovery }) < vdisk.Quorum
 	}
 	if m.findUnreportedQuorum() == nil || len(s.replicas) > 0 && len(s.orphans) == 0 && !slices.ContainsFunc(s.replicas, lacksTrustedQuorum) {
-		s.MayHaveMissedRecovery = false
-		m.config.Save(s.Store)
+		s.edit().MayHaveMissedRecovery = false
 	}
 }
 

@@ -236,7 +236,7 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 	previous, previousReplicas := g.Segment, slices.Clone(g.getMembers())
 	m.addReplacedCounts(g, -1)
 	next.ReplacedStores, next.ReplacedVoters = previous.ReplacedStores, previous.ReplacedVoters
-	g.Segment, g.disk.Segments[g.index], g.election, g.unsignedBallots = next, next, nil, nil
+	g.Segment, g.disk.edit().Segments[g.index], g.election, g.unsignedBallots = next, next, nil, nil
 	g.disk.changeCount += uint64(next.Version - previous.Version)
 	for index := range g.replicas {
 		member := getMember(next, index)
@@ -263,17 +263,16 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 		g.formerReplicas = append(g.formerReplicas, formerReplica{store: r.store, session: r.store.session, reportedVersion: r.reportedVersion})
 		isAbandoned := !r.store.isPresent() && slices.Contains(r.store.AbandonedIncarnations, getMember(previous, index).Incarnation)
 		if index != learnerIndex && !isAbandoned && !slices.Contains(g.ReplacedStores, r.store.Name) {
-			g.ReplacedStores = append(g.ReplacedStores, r.store.Name)
+			g.edit().ReplacedStores = append(g.ReplacedStores, r.store.Name)
 			r.store.evictionTime, r.store.unreportedFreedBytes = m.config.GetTime(), g.estimateLiveBytes()
 		}
 	}
 	if next.RecoveryGrantNumber != 0 {
 		// The operator has given up the data of the absent stores.
-		g.ReplacedStores = slices.DeleteFunc(g.ReplacedStores, func(name string) bool { return !m.GetOrAddStore(name).isPresent() })
-		g.ReplacedVoters = slices.DeleteFunc(g.ReplacedVoters, m.isDirectoryAbsent)
+		g.edit().ReplacedStores = slices.DeleteFunc(g.ReplacedStores, func(name string) bool { return !m.GetOrAddStore(name).isPresent() })
+		g.edit().ReplacedVoters = slices.DeleteFunc(g.ReplacedVoters, m.isDirectoryAbsent)
 	}
 	m.addReplacedCounts(g, 1)
-	m.config.Save(g.disk.Disk)
 	m.config.NotifyDisk(g.disk.Id, true)
 	m.queueGroup(g)
 }
@@ -388,8 +387,7 @@ func (m *Manager) reconcileFormerReplicas(g *group) {
 	}
 	if len(g.ReplacedStores)+len(g.ReplacedVoters) > 0 {
 		m.addReplacedCounts(g, -1)
-		g.ReplacedStores, g.ReplacedVoters = nil, nil
-		m.config.Save(g.disk.Disk)
+		g.edit().ReplacedStores, g.edit().ReplacedVoters = nil, nil
 	}
 	g.formerReplicas = slices.DeleteFunc(g.formerReplicas, func(former formerReplica) bool {
 		if former.reportedVersion <= g.Version {

@@ -224,8 +224,7 @@ func (m *Manager) compareWithPeers(s *Store, medianStalledTime time.Duration, me
 	// One slow link could be the fault of either end.
 	isSlow = isSlow || s.slowLinkCount > max(1, slowPeerRatio*medianLinkCount)
 	if isSlow != s.isSlow || isFlapping != s.isFlapping {
-		s.isSlow, s.isFlapping, s.WasSlow, s.WasFlapping = isSlow, isFlapping, isSlow, isFlapping
-		m.config.Save(s.Store)
+		s.isSlow, s.isFlapping, s.edit().WasSlow, s.edit().WasFlapping = isSlow, isFlapping, isSlow, isFlapping
 		m.config.EndWrite()
 		m.noteHealthChange(s)
 	}

@@ -118,15 +118,15 @@ func (m *Manager) setIncarnation(s *Store, position, recoveredPosition *nodepb.S
 	if s.Position != nil && s.Position.Incarnation != position.Incarnation {
 		m.config.Logger.Warn("a store node has another incarnation", "store", s.Name,
 			"has_returned", s.findIncarnation(position.Incarnation) != nil, "segments", len(s.replicas))
-		s.FormerIncarnations = slices.DeleteFunc(append(s.FormerIncarnations, s.findIncarnation(s.Position.Incarnation)),
+		s.edit().FormerIncarnations = slices.DeleteFunc(append(s.FormerIncarnations, s.findIncarnation(s.Position.Incarnation)),
 			func(former *record.FormerIncarnation) bool {
 				return former.Position.GetIncarnation() == position.Incarnation
 			})
 		m.pruneFormerIncarnations(s)
 		s.heartbeat = nil
 	}
-	s.Position, s.RecoveredPosition = position, recoveredPosition
-	s.AbandonedIncarnations = slices.DeleteFunc(s.AbandonedIncarnations, func(abandoned uint64) bool { return abandoned == position.Incarnation })
+	s.edit().Position, s.edit().RecoveredPosition = position, recoveredPosition
+	s.edit().AbandonedIncarnations = slices.DeleteFunc(s.AbandonedIncarnations, func(abandoned uint64) bool { return abandoned == position.Incarnation })
 	m.incarnations[position.Incarnation] = s
 }
 
@@ -141,7 +141,7 @@ func (m *Manager) pruneFormerIncarnations(s *Store) {
 	for index, former := range s.FormerIncarnations {
 		if incarnation := former.Position.GetIncarnation(); !isNamed[incarnation] {
 			delete(m.incarnations, incarnation)
-			s.FormerIncarnations = slices.Delete(s.FormerIncarnations, index, index+1)
+			s.edit().FormerIncarnations = slices.Delete(s.FormerIncarnations, index, index+1)
 			return
 		}
 	}
@@ -162,7 +162,7 @@ func (m *Manager) checkMountPoint(s *Store, reports []*nodepb.SegmentReport) {
 }
 
 func (s *Store) acceptMountPoint() {
-	s.MountPoint, s.MountedIncarnation = s.reportedMountPoint, s.Position.Incarnation
+	s.edit().MountPoint, s.edit().MountedIncarnation = s.reportedMountPoint, s.Position.Incarnation
 	s.isMountMissing, s.isDead = false, false
 }
 

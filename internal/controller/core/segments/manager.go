@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -29,8 +30,6 @@ import (
 type Environment interface {
 	GetTime() time.Time
 	Schedule(deadline time.Time, callback func())
-	// Save adds a record to the current atomic write.
-	Save(value record.Record)
 	// Send delivers a command once the current write and all earlier ones are committed.
 	Send(session uint64, command *nodepb.StoreCommand)
 	// EndWrite emits the current write and starts the next.
@@ -54,6 +53,7 @@ type Environment interface {
 // Config is the environment and the settings of a Manager.
 type Config struct {
 	Environment
+	Writes   *writes.Group
 	Random   *rand.Rand
 	Signer   vdisk.Signer
 	Verifier vdisk.Verifier

@@ -21,13 +21,12 @@ func (m *Manager) SetRemoved(s *Store, isRemoved bool) error {
 			return fmt.Errorf("store node %q cannot be emptied: %s", s.Name, cause)
 		}
 	}
-	s.IsRemoved = isRemoved
+	s.edit().IsRemoved = isRemoved
 	m.applyStoreChange(s)
 	return nil
 }
 
 func (m *Manager) applyStoreChange(s *Store) {
-	m.config.Save(s.Store)
 	m.updateStoreOrder(s, 0)
 	m.queueGroupsOf(s)
 }
@@ -131,8 +130,8 @@ func (m *Manager) countDomainsWithout(excluded *Store) int {
 
 // SetMaintenance suspends the automatic replacement of the replicas of s for duration. Zero resumes it.
 func (m *Manager) SetMaintenance(s *Store, duration time.Duration) {
-	if s.MaintenanceEndUnixNs = 0; duration > 0 {
-		s.MaintenanceEndUnixNs = m.config.GetTime().Add(duration).UnixNano()
+	if s.edit().MaintenanceEndUnixNs = 0; duration > 0 {
+		s.edit().MaintenanceEndUnixNs = m.config.GetTime().Add(duration).UnixNano()
 		s.isDead, s.isFailing = false, false
 	}
 	m.applyStoreChange(s)
@@ -154,7 +153,7 @@ func (m *Manager) ConfirmDown(s *Store) error {
 	if s.IsConnected() {
 		return fmt.Errorf("store node %q is connected, so it is not down", s.Name)
 	}
-	s.IsConfirmedDown = true
+	s.edit().IsConfirmedDown = true
 	m.endWaitForReport(s)
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 
 // checkRestoredBoot takes the position of an admitted Hello, before it replaces the recorded one.
 func (s *Store) checkRestoredBoot(position *nodepb.StorePosition) {
-	s.HasUnwitnessedBoot, s.IsPositionRestored = s.HasUnwitnessedBoot || s.IsPositionRestored && !isSameBoot(position, s.Position), false
+	s.edit().HasUnwitnessedBoot, s.edit().IsPositionRestored = s.HasUnwitnessedBoot || s.IsPositionRestored && !isSameBoot(position, s.Position), false
 }
 
 func isSameBoot(a, b *nodepb.StorePosition) bool {
@@ -59,7 +59,6 @@ func (g *group) describeAcceptorWait() string {
 // endUnwitnessedBoot trusts the promises of s again once all of its groups are checked.
 func (m *Manager) endUnwitnessedBoot(s *Store) {
 	if s.HasUnwitnessedBoot && !slices.ContainsFunc(s.replicas, func(r *replica) bool { return !r.group.hasCheckedVoters }) {
-		s.HasUnwitnessedBoot = false
-		m.config.Save(s.Store)
+		s.edit().HasUnwitnessedBoot = false
 	}
 }

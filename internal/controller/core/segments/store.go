@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -21,6 +22,7 @@ const (
 // Store is a store node.
 type Store struct {
 	*record.Store
+	writes *writes.Group
 	storeHealth
 
 	// session is zero unless the store is admitted.
@@ -75,7 +77,7 @@ func (s *Store) newMember(version uint32) *record.Member {
 }
 
 func (m *Manager) addStore(value *record.Store) *Store {
-	s := &Store{Store: value, savedLogPosition: value.Position.GetLogPosition()}
+	s := &Store{Store: value, writes: m.config.Writes, savedLogPosition: value.Position.GetLogPosition()}
 	s.absenceTime = m.config.GetTime()
 	s.loadHealth()
 	m.stores.Set(s.Name, s)
@@ -97,7 +99,7 @@ func (m *Manager) GetOrAddStore(name string) *Store {
 	s, _ := m.stores.Get(name)
 	if s == nil {
 		s = m.addStore(&record.Store{Name: name})
-		m.config.Save(s.Store)
+		m.config.Writes.Create(s.Store)
 	}
 	return s
 }
@@ -141,8 +143,8 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	s.checkRestoredBoot(position)
 	m.setIncarnation(s, position, hello.RecoveredPosition)
 	m.setMachineID(s, hello.MachineId)
-	s.Address, s.FailureDomain, s.Features, s.Origin = hello.Address, hello.FailureDomain, hello.Features, hello.Origin
-	s.session, s.refusal, s.reportedMountPoint, s.IsConfirmedDown = session, "", hello.MountPoint, false
+	s.edit().Address, s.edit().FailureDomain, s.edit().Features, s.edit().Origin = hello.Address, hello.FailureDomain, hello.Features, hello.Origin
+	s.session, s.refusal, s.reportedMountPoint, s.edit().IsConfirmedDown = session, "", hello.MountPoint, false
 	m.counts.ConnectedStores++
 	m.noteSessionStart(s)
 	m.checkMountPoint(s, hello.Segments)
@@ -191,7 +193,7 @@ func (m *Manager) refuseStore(name string, session uint64, cause string) {
 
 func (m *Manager) savePosition(s *Store) {
 	s.savedLogPosition, s.positionSaveTime = s.Position.GetLogPosition(), m.config.GetTime()
-	m.config.Save(s.Store)
+	m.config.Writes.Create(s.Store)
 }
 
 // saveChangedPosition makes the controller a witness of everything that s has reported.

@@ -34,10 +34,10 @@ func (d *Disk) MergeStoreState(state []byte, grantNumber uint32) error {
 	if err != nil {
 		return err
 	}
-	if d.StoreState = merged; grantNumber > d.ExactGrantNumber {
-		d.ExactStoreState, d.ExactGrantNumber, d.ExactVersions = state, grantNumber, nil
+	if d.edit().StoreState = merged; grantNumber > d.ExactGrantNumber {
+		d.edit().ExactStoreState, d.edit().ExactGrantNumber, d.edit().ExactVersions = state, grantNumber, nil
 		for _, config := range d.Segments {
-			d.ExactVersions = append(d.ExactVersions, config.Version)
+			d.edit().ExactVersions = append(d.ExactVersions, config.Version)
 		}
 	}
 	return nil
@@ -50,7 +50,7 @@ func (d *Disk) SkipUnusedGrants(usedNumber, lastNumber uint32) bool {
 	if d.IsRestored || d.ExactGrantNumber < usedNumber || d.ExactGrantNumber >= lastNumber {
 		return false
 	}
-	d.ExactGrantNumber = lastNumber
+	d.edit().ExactGrantNumber = lastNumber
 	return true
 }
 
@@ -154,7 +154,7 @@ func (m *Manager) abandonAbsentVoters(s *Store) bool {
 		return false
 	}
 	slices.Sort(incarnations)
-	s.AbandonedIncarnations = incarnations
+	s.edit().AbandonedIncarnations = incarnations
 	m.applyStoreChange(s)
 	return true
 }
