@@ -12,5 +12,9 @@ Hosts, waves and the disks' grant fields still call `save`. The harness keeps ea
 
 The first probably ran ahead of the timers that poll. Its exceptions would also have hidden a missing wakeup, since the check itself supplies one.
 
-**Failed: writing the owner at its arrival.** That removes the exceptions for `Vm.owner`, `is_active` and `is_lost`. A migration then writes two more records, and a time
-that the test of a synchronized drain compares was one commit (3 ms) later, as commands wait behind writes. Its cost to a large wave is not measured, so the exceptions remain, in `coretest/exceptions.go`.
+**Not kept: writing the owner at its arrival.** That removes the exceptions for `Vm.owner`, `is_active` and `is_lost`, and a migration writes two more records.
+Its cost to a large wave is not measured, so the exceptions remain, in `coretest/exceptions.go`.
+
+**Wrong guess.** A 3 ms delay in a synchronized drain was blamed on that write. Its cause was saving the barrier's time, since commands wait behind writes. That field stays unsaved.
+
+**Removing the writes of 20 random functions, of 135.** The run is invalid, since that drain's test failed without any removal. The new check reported 6; 13 are undecided; 1 was the barrier's write.

@@ -36,7 +36,7 @@ func (c *Core) releaseBarrier(w *wave) {
 		if a.slot != slotPrepared {
 			continue
 		}
-		a.edit().Migration.BarrierUnixNs = pauseUnixNs
+		a.BarrierUnixNs = pauseUnixNs
 		c.setSlot(a, slotPastBarrier)
 		c.requireBarrierCall(c.vms[a.VmId], a).session = a.source.session
 		if attemptIDs[a.source] == nil {
