@@ -46,7 +46,7 @@ func BindClusterDirectoryFlag(flags *pflag.FlagSet) func() (string, error) {
 func newClusterCommand() *cobra.Command {
 	return NewGroupCommand("cluster", "Show a cluster, or run a whole one on this machine",
 		newDelegatedCommand(TestingProgram, "up", "Start every node as its own process, with its earlier data"),
-		newClusterStatusCommand(),
+		newClusterStatusCommand(), newClusterReconcileCommand(),
 		newDelegatedCommand(TestingProgram, "down", "Stop the VMs and nodes of the local cluster, and keep its data"))
 }
 
@@ -120,6 +120,7 @@ func newProcessTable(nodes []localcluster.NodeState) table {
 
 func addClusterFields(fields *table, status *apiv1.ClusterStatus) {
 	fields.addField("Leader", status.Leader)
+	addRecordsFields(fields, status.Reconciliation)
 	fields.addField("Hosts", fmt.Sprintf("%d of %d connected, %d cordoned", status.ConnectedHostCount, status.HostCount, status.CordonedHostCount))
 	fields.addField("Store nodes", fmt.Sprintf("%d of %d connected", status.ConnectedStoreCount, status.StoreCount))
 	fields.addField("Disks", fmt.Sprintf("%d, with %d of %d segments degraded", status.DiskCount, status.DegradedSegmentCount, status.SegmentCount))

@@ -53,7 +53,7 @@ type Config struct {
 	EtcdCluster []string
 	// EtcdQuotaBytes bounds the embedded member's database.
 	EtcdQuotaBytes uint64
-	// AcceptsOldRecords lets the embedded member vote, and the nodes follow, although committed writes are missing.
+	// AcceptsOldRecords lets the embedded member vote although etcd has no leader and another member is absent.
 	AcceptsOldRecords bool
 	// EtcdEndpoints selects an external etcd instead of the embedded one.
 	EtcdEndpoints []string
@@ -82,7 +82,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.EtcdCluster, "etcd-cluster", nil, "all embedded etcd members, as NAME=HOST:PORT,... (default: only this controller)")
 	c.EtcdQuotaBytes = DefaultEtcdQuotaBytes
 	flags.Var((*settings.ByteCount)(&c.EtcdQuotaBytes), "etcd-quota", "size of the embedded etcd's database at which it refuses writes")
-	flags.BoolVar(&c.AcceptsOldRecords, "accept-old-records", false, "for one start: give up the records that the nodes have seen and the running controllers lack")
+	flags.BoolVar(&c.AcceptsOldRecords, "accept-old-records", false, "for one start: vote without the absent controllers, and give up any records that only they have")
 	flags.StringSliceVar(&c.EtcdEndpoints, "etcd-endpoints", nil, "HOST:PORT,... of an external etcd, instead of the embedded one")
 	flags.StringVar(&c.RestorePath, "restore-from", "", "fill an empty etcd from this file of 'controller backup'; give every controller the same one")
 	flags.DurationVar(&c.StoreDeadAfter, "store-dead-after", DefaultStoreDeadAfter, "replace the replicas of a store node that is disconnected for this long")

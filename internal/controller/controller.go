@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -27,7 +26,6 @@ import (
 	"drainless/internal/controller/metrics"
 	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/feature"
-	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
@@ -44,12 +42,9 @@ type daemon struct {
 	config Config
 	signer vdisk.Signer
 	// member is nil with an external etcd.
-	member  *etcd.Member
-	service *leader.Service
-	// elected is set for a whole term, and so before service.Current.
-	elected         atomic.Pointer[leader.Leader]
+	member          *etcd.Member
+	service         *leader.Service
 	attemptObserver *metrics.AttemptObserver
-	nodePositions   nodelink.PositionTracker
 }
 
 // Run serves until ctx ends, and then returns nil.
@@ -91,7 +86,6 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	election := etcd.NewElection(client, name, config.Advertise, processOrigin, config.Logger)
 	nodeGateway := gateway.New(gateway.Config{
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
-		NodePositions: &d.nodePositions, GetPosition: d.member.GetPosition,
 	})
 	d.service = &leader.Service{Name: name, Election: election}
 	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
@@ -147,8 +141,8 @@ func (d *daemon) openEtcd(ctx context.Context, listener net.Listener) (client *c
 	d.member, err = etcd.StartMember(ctx, etcd.MemberConfig{
 		Credentials: config.Credentials, Transport: config.Transport, Logger: config.Logger, ControllerAddress: config.Advertise,
 		DataDirectory: config.DataDirectory, PeerListen: config.EtcdPeerListen, Cluster: config.EtcdCluster, QuotaBytes: config.EtcdQuotaBytes,
-		FlushLog: config.FlushLog, AcceptsOldRecords: config.AcceptsOldRecords, NodePositions: &d.nodePositions,
-		ListenToNodes: func(getCause func() error) (func(), error) { return d.listenToNodes(listener, getCause) },
+		FlushLog: config.FlushLog, AcceptsOldRecords: config.AcceptsOldRecords,
+		ServeCause: func(getCause func() error) (func(), error) { return d.serveCause(listener, getCause) },
 	})
 	if err != nil {
 		return nil, nil, err
@@ -159,22 +153,18 @@ func (d *daemon) openEtcd(ctx context.Context, listener net.Listener) (client *c
 // runTerms alternates between following and leading. A deposed leader drops
 // its core, which may be ahead of etcd, and reads the records again.
 func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
-	config, processStartTime := d.config, time.Now()
+	config := d.config
 	for isolatedTerm := uint64(0); ; {
 		term, records, err := election.WaitForTerm(ctx)
 		if err != nil {
 			return err
 		}
 		startTime, recordCount := time.Now(), len(records)
-		current := leader.New(d.service.Name, term)
+		current := leader.New(d.service.Name, term, records, d.member.ListNames())
 		current.ListEtcdMembers = d.member.ListNames
 		// If no other controller has taken over, a second resignation would only repeat the outage.
 		current.MayResign = isolatedTerm == 0 || election.HasFollowedSince(isolatedTerm)
-		if recordCount == 0 {
-			current.StoreReportDeadline = startTime.Add(etcd.NodeReportDelay)
-		}
-		current.AcceptsOldRecords = config.AcceptsOldRecords && !term.HasAcceptedRecords(processStartTime)
-		d.elected.Store(current)
+		d.service.Elected.Store(current)
 		config.Telemetry.SetHealthCheck(current.CheckHealth)
 		err = current.Run(ctx, core.Config{
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -185,11 +175,9 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
 			OnDiskImpact: d.attemptObserver.ObserveDiskImpact,
 		}, records, func() {
-			d.service.Current.Store(current)
 			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))
 		})
-		d.service.Current.Store(nil)
-		d.elected.Store(nil)
+		d.service.Elected.Store(nil)
 		isFatal := ctx.Err() != nil || errors.Is(err, core.ErrInconsistent)
 		term.End(isFatal)
 		if isFatal {
@@ -197,9 +185,6 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		}
 		config.Logger.Warn("this controller is no longer the leader", "term", term.Number, "error", err)
 		config.Telemetry.SetHealthCheck(func() error { return nil })
-		if errors.Is(err, leader.ErrOldRecords) {
-			election.AcceptRecords(processStartTime)
-		}
 		if isolatedTerm = 0; errors.Is(err, leader.ErrIsolated) {
 			isolatedTerm = term.Number
 			election.YieldTerm(ctx)
@@ -213,7 +198,7 @@ func (d *daemon) Relay(stream relay.RelayService_RelayServer) error {
 	if err != nil {
 		return err
 	}
-	current := d.elected.Load()
+	current := d.service.Elected.Load()
 	if current == nil {
 		return status.Error(codes.Unavailable, "this controller is not the leader")
 	}
@@ -234,7 +219,7 @@ func (d *daemon) ReplaceMember(ctx context.Context, _ *relay.ReplaceMemberReques
 }
 
 func (d *daemon) registerTelemetry() {
-	d.config.Telemetry.Register(metrics.NewCollector(d.service.Current.Load, d.attemptObserver))
+	d.config.Telemetry.Register(metrics.NewCollector(d.service.Elected.Load, d.attemptObserver))
 	d.config.Telemetry.SetReadinessCheck(func() error {
 		if _, isLive, _ := d.service.Election.GetLeader(); !isLive {
 			return errors.New("this controller knows no live leader")

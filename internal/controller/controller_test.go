@@ -318,7 +318,7 @@ func TestLeaderWithAnUnreachableAPIPortEndsItsTerm(t *testing.T) {
 		require.NotContains(t, []string{leader.name, successor.name}, c.getStatus().Leader)
 		log, err := os.ReadFile(leader.log.Name())
 		require.NoError(t, err)
-		if bytes.Count(log, []byte("this controller is the leader")) > 1 {
+		if bytes.Count(log, []byte("this controller is no longer the leader")) > 1 {
 			break
 		}
 		successor.start()

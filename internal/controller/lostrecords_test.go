@@ -17,7 +17,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/backup"
-	"drainless/internal/controller/etcd"
+	"drainless/internal/controller/leader"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/apiclient"
 	"drainless/internal/rpc/nodelink"
@@ -51,22 +51,7 @@ func (c *cluster) getPositionPath(node string) string {
 // createWitnessedDisk returns once each store node has saved a position that covers the new disk.
 func (c *cluster) createWitnessedDisk(name string) {
 	c.createDisk(name)
-	// Every position of a later term covers it.
-	term := c.getStatus().Term
-	c.waitUntil("another term has begun", func() bool {
-		status := c.getStatus()
-		if status.Term == term {
-			leader := c.controllers[slices.IndexFunc(c.controllers, func(p *process) bool { return p.name == status.Leader })]
-			leader.kill()
-			leader.start()
-		}
-		return status.Term > term
-	})
-	for index := range storeCount {
-		c.waitUntil("a store node has saved its position", func() bool {
-			return nodelink.ReadPosition(c.getPositionPath(fmt.Sprint("store-", index))).GetLeaderTerm() > term
-		})
-	}
+	c.waitForSavedPositions()
 }
 
 // waitForCallError repeats call with a short timeout until its error contains text.
@@ -76,9 +61,34 @@ func (c *cluster) waitForCallError(text string, call func(*apiclient.Client) err
 	c.waitUntil("a call fails with "+text, func() bool { return strings.Contains(fmt.Sprint(call(client)), text) })
 }
 
+func (c *cluster) getRecords() *apiv1.Reconciliation {
+	c.t.Helper()
+	records, err := c.client.ReconcileCluster(c.ctx, &apiv1.ReconcileClusterRequest{})
+	require.NoError(c.t, err)
+	return records
+}
+
+// confirmRecords acts as the operator once the records have the expected state.
+func (c *cluster) confirmRecords(expected apiv1.RecordsState) {
+	c.t.Helper()
+	c.waitUntil("the records are confirmed", func() bool {
+		records := c.getRecords()
+		if records.State != expected {
+			return false
+		}
+		require.Contains(c.t, records.Cause, "drainless cluster reconcile")
+		// A change of leader replaces the code.
+		confirmed, err := c.client.ReconcileCluster(c.ctx, &apiv1.ReconcileClusterRequest{ConfirmationCode: records.ConfirmationCode})
+		require.NotEqual(c.t, records.Generation, confirmed.GetGeneration())
+		return err == nil
+	})
+}
+
+const awaitingConfirmation = apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION
+
 func TestNodesFollowNoWipedController(t *testing.T) {
 	t.Parallel()
-	for remedy, expectedNames := range map[string][]string{"directory": {"first"}, "--restore-from": {"first"}, "--accept-old-records": nil} {
+	for remedy, expectedNames := range map[string][]string{"directory": {"first"}, "--restore-from": {"first"}, "confirmation": nil} {
 		t.Run(remedy, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1, 1)
@@ -98,10 +108,11 @@ func TestNodesFollowNoWipedController(t *testing.T) {
 			case "--restore-from":
 				require.NoError(t, os.RemoveAll(single.dataDirectory))
 				single.arguments = append(single.arguments, remedy, backupPath)
-			default:
-				single.arguments = append(single.arguments, remedy)
 			}
 			single.start()
+			if remedy != "directory" {
+				c.confirmRecords(awaitingConfirmation)
+			}
 			c.waitForNodes()
 			require.Equal(t, expectedNames, c.listDiskNames())
 			single.restartWithMembers(single)
@@ -116,7 +127,7 @@ func TestEmptyRecordsAnswerOnlyOnceTheStoreNodesCouldHaveReported(t *testing.T) 
 	c.startControllers(1)
 	c.client = c.newClient()
 	require.Empty(t, c.listDiskNames())
-	require.GreaterOrEqual(t, time.Since(startTime), etcd.NodeReportDelay)
+	require.GreaterOrEqual(t, time.Since(startTime), leader.EmptyRecordsDelay)
 }
 
 func TestRollbackOfEveryControllerIsDetected(t *testing.T) {
@@ -135,8 +146,8 @@ func TestRollbackOfEveryControllerIsDetected(t *testing.T) {
 		require.Zero(t, c.getStatus().ConnectedStoreCount)
 		single.kill()
 	}
-	single.arguments = append(single.arguments, "--accept-old-records")
 	single.start()
+	c.confirmRecords(awaitingConfirmation)
 	c.waitForNodes()
 	c.createDisk("second")
 }
@@ -159,14 +170,15 @@ func TestRolledBackControllerIsDetectedAfterARestartOfEveryNode(t *testing.T) {
 	restore()
 	restarted := *c
 	restarted.ctx = testCtx
-	require.NoError(t, os.Link(c.getPositionPath("store-0"), c.getPositionPath("witness")))
-	restarted.connectWitness()
+	require.NoError(t, os.Link(c.getPositionPath("store-0"), c.getPositionPath("idle")))
+	restarted.connectIdleHost()
 	rolledBack.start()
 	lagging.start()
 	for _, p := range c.controllers[1:] {
 		restarted.waitForLog(p, "start controller-0,")
 	}
 	intact.start()
+	restarted.confirmRecords(apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES) // The store nodes stay down.
 	require.Equal(t, []string{"first"}, restarted.listDiskNames())
 }
 
@@ -181,6 +193,7 @@ func (c *cluster) saveLiveSnapshot(p *process) (restore func()) {
 
 // waitForSavedPositions returns once each store node has saved a position that covers every write so far.
 func (c *cluster) waitForSavedPositions() {
+	c.waitForWitnesses(storeNames...)
 	page, err := c.client.GetBackupService().ExportRecords(c.ctx, &apiv1.ExportRecordsRequest{})
 	require.NoError(c.t, err)
 	leadership, err := record.DecodeLeadership(page.Leadership)
@@ -224,6 +237,12 @@ func TestEmptyStoreHidesNoLostRecords(t *testing.T) {
 	c.waitForSavedPositions()
 	single.kill()
 	require.NoError(t, os.RemoveAll(single.dataDirectory))
+	// Only the empty store node knows the new address, so it is admitted first.
+	knownAddress := single.address
+	single.address = reserveAddress(t)
+	single.setMembers(single)
+	c.addresses = []string{single.address, knownAddress}
+	c.client = c.newClient()
 	config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleStore, "empty"), nil), Addresses: c.addresses}
 	var workers sync.WaitGroup
 	t.Cleanup(workers.Wait)
@@ -232,15 +251,14 @@ func TestEmptyStoreHidesNoLostRecords(t *testing.T) {
 		workers.Go(func() { _ = c.fleet.ConnectStore(c.ctx, config, store) })
 	})
 	single.start()
-	c.waitUntil("the empty store node is admitted", func() bool {
-		page, err := c.client.GetBackupService().ExportRecords(c.ctx, &apiv1.ExportRecordsRequest{})
-		require.NoError(t, err)
-		return slices.ContainsFunc(page.Records, func(entry *apiv1.ExportedRecord) bool { return entry.Key == (&record.Store{Name: "empty"}).GetKey() })
-	})
+	c.waitForWitnesses("empty")
+	single.kill()
+	single.address = knownAddress
+	single.restartWithMembers(single)
 	c.waitForCallError("records are empty", func(client *apiclient.Client) error { return getError(client.ListAllDisks(c.ctx, nil)) })
 }
 
-func TestCurrentRecordsAdmitHostThatOutdatedOnesAdmitted(t *testing.T) {
+func TestCurrentRecordsAdmitHostThatOutdatedOnesAnswered(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1)
 	single := c.controllers[0]
@@ -254,15 +272,10 @@ func TestCurrentRecordsAdmitHostThatOutdatedOnesAdmitted(t *testing.T) {
 	single.start()
 	c.waitForRollbackError()
 
-	witness := c.startWitness()
-	c.waitUntil("the witness is admitted", func() bool {
-		hosts, err := c.client.ListAllHosts(c.ctx, nil)
-		require.NoError(t, err)
-		return len(hosts) == 2
-	})
-	expectedCount := witness.commandCount.Load() + 10
-	c.waitUntil("the witness has answers", func() bool { return witness.commandCount.Load() >= expectedCount })
-	require.Zero(t, witness.positionCount.Load())
+	counts := c.startIdleHost()
+	expectedCount := counts.commandCount.Load() + 10
+	c.waitUntil("the host has answers", func() bool { return counts.commandCount.Load() >= expectedCount })
+	require.Zero(t, counts.positionCount.Load())
 
 	single.kill()
 	require.NoError(t, os.RemoveAll(single.dataDirectory))
@@ -272,7 +285,7 @@ func TestCurrentRecordsAdmitHostThatOutdatedOnesAdmitted(t *testing.T) {
 	c.waitForNodes()
 }
 
-func TestOnlyOutdatedRecordsAreMarkedWhenAccepted(t *testing.T) {
+func TestOnlyOutdatedRecordsAreMarkedWhenConfirmed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 2)
 	single := c.controllers[0]
@@ -285,7 +298,6 @@ func TestOnlyOutdatedRecordsAreMarkedWhenAccepted(t *testing.T) {
 	c.createDisk("first")
 	require.NoError(t, getError(c.client.StartWave(c.ctx, &apiv1.StartWaveRequest{Names: listHostNames(1), Policy: &apiv1.WavePolicy{}})))
 	c.waitForSavedPositions()
-	single.arguments = append(single.arguments, "--accept-old-records")
 	restore := c.saveSnapshot(single)
 	requireWaveState(apiv1.WaveState_WAVE_STATE_RUNNING)
 
@@ -294,6 +306,7 @@ func TestOnlyOutdatedRecordsAreMarkedWhenAccepted(t *testing.T) {
 	single.kill()
 	restore()
 	single.start()
+	c.confirmRecords(awaitingConfirmation)
 	requireWaveState(apiv1.WaveState_WAVE_STATE_HALTED)
 	single.restartWithMembers(single)
 	requireWaveState(apiv1.WaveState_WAVE_STATE_HALTED)
@@ -306,5 +319,20 @@ func TestEmptyRecordsAreSavedOnlyOnceTheStoreNodesCouldHaveReported(t *testing.T
 	c.client = c.newClient()
 	c.waitForLog(c.controllers[0], "this controller is the leader")
 	require.NoError(t, getError(backup.Save(c.ctx, c.client.GetBackupService(), filepath.Join(t.TempDir(), "backup"), false)))
-	require.GreaterOrEqual(t, time.Since(startTime), etcd.NodeReportDelay)
+	require.GreaterOrEqual(t, time.Since(startTime), leader.EmptyRecordsDelay)
+}
+
+var storeNames = []string{"store-0", "store-1", "store-2"}
+
+// waitForWitnesses takes the names in sorted order.
+func (c *cluster) waitForWitnesses(expectedNames ...string) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprint("the witnesses are ", expectedNames), func() bool {
+		var names []string
+		for _, witness := range c.getRecords().Witnesses {
+			names = append(names, witness.Name)
+		}
+		slices.Sort(names)
+		return slices.Equal(names, expectedNames)
+	})
 }

@@ -72,8 +72,9 @@ func TestControllerMovesToAnotherAddress(t *testing.T) {
 				require.NoError(t, os.RemoveAll(moved.dataDirectory))
 			}
 			for _, p := range c.controllers[:2] {
-				p.restartWithMembers(c.controllers...)
+				p.setMembers(c.controllers...)
 			}
+			c.restartWithOldRecords(c.controllers[:2])
 			// Each answer is an entry of etcd's log, so the moved member needs a copy of the database.
 			for range 2500 {
 				c.getStatus()
@@ -107,7 +108,7 @@ func addTwoControllers(t *testing.T) string {
 	c.client = c.newClient()
 	first.restartWithMembers(c.controllers...)
 	second.restartWithMembers(c.controllers...)
-	c.waitForLog(first, "start controller-2 with an empty one")
+	c.waitForLog(first, "start controller-2,")
 	third.restartWithMembers(c.controllers...)
 	c.requireQuorumWithout(first)
 	var logs strings.Builder
@@ -134,6 +135,7 @@ func TestControllersAreReducedByARestore(t *testing.T) {
 	require.NoError(t, os.RemoveAll(remaining.dataDirectory))
 	remaining.arguments = append(remaining.arguments, "--restore-from", path)
 	remaining.start()
+	c.confirmRecords(awaitingConfirmation)
 	require.Equal(t, []string{"first"}, c.listDiskNames())
 }
 

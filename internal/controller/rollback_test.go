@@ -3,7 +3,6 @@ package controller_test
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -15,29 +14,29 @@ import (
 	"google.golang.org/grpc"
 
 	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/apiclient"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
-	"drainless/internal/testing/knownissue"
 )
 
-// connectWitness runs a host that has no VMs. waitForAnswers returns once it has been told the log's current position.
-func (c *cluster) connectWitness() (waitForAnswers func()) {
-	counts := c.startWitness()
+// connectIdleHost runs a host that has no VMs. waitForAnswers returns once it has been told the log's current position.
+func (c *cluster) connectIdleHost() (waitForAnswers func()) {
+	counts := c.startIdleHost()
 	return func() {
 		expectedCount := counts.positionCount.Load() + 10
-		c.waitUntil("the witness has answers", func() bool { return counts.positionCount.Load() >= expectedCount })
+		c.waitUntil("the host has answers", func() bool { return counts.positionCount.Load() >= expectedCount })
 	}
 }
 
-// witnessCounts counts the commands that a witness has received, and those of them with a position.
-type witnessCounts struct{ commandCount, positionCount atomic.Int64 }
+// commandCounts counts the commands that a host has received, and those of them with a position.
+type commandCounts struct{ commandCount, positionCount atomic.Int64 }
 
-func (c *cluster) startWitness() *witnessCounts {
-	config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleHost, "witness"), nil), Addresses: c.addresses, PositionPath: c.getPositionPath("witness")}
-	counts := &witnessCounts{}
+func (c *cluster) startIdleHost() *commandCounts {
+	config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleHost, "idle"), nil), Addresses: c.addresses, PositionPath: c.getPositionPath("idle")}
+	counts := &commandCounts{}
 	open := func(ctx context.Context, connection grpc.ClientConnInterface) (nodelink.HostStream, error) {
 		stream, err := nodelink.OpenHost(ctx, connection)
 		return countingStream{stream, counts}, err
@@ -48,7 +47,7 @@ func (c *cluster) startWitness() *witnessCounts {
 	c.t.Cleanup(cancel)
 	workers.Go(func() {
 		_ = nodelink.Run(ctx, config, open, func(ctx context.Context, stream nodelink.HostStream) error {
-			go sendWitnessMessages(ctx, stream)
+			go sendIdleHostMessages(ctx, stream)
 			for {
 				if _, err := stream.Recv(); err != nil {
 					return err
@@ -59,7 +58,7 @@ func (c *cluster) startWitness() *witnessCounts {
 	return counts
 }
 
-func sendWitnessMessages(ctx context.Context, stream nodelink.HostStream) {
+func sendIdleHostMessages(ctx context.Context, stream nodelink.HostStream) {
 	hello := &nodepb.HostHello{BootId: 1, HandoffAddress: "127.0.0.1:1", MemoryBytes: 1 << 30, CpuCount: 1, Features: feature.ListNames()}
 	for err := stream.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}}); err == nil; {
 		err = cmp.Or(clock.Sleep(ctx, 100*time.Millisecond), stream.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}))
@@ -68,7 +67,7 @@ func sendWitnessMessages(ctx context.Context, stream nodelink.HostStream) {
 
 type countingStream struct {
 	nodelink.HostStream
-	counts *witnessCounts
+	counts *commandCounts
 }
 
 func (s countingStream) Recv() (*nodepb.HostCommand, error) {
@@ -87,6 +86,7 @@ func startClusterWithOutdatedMajority(t *testing.T) (c *cluster, restartOutdated
 	c = startCluster(t, 3, 1)
 	rolledBack, lagging := c.controllers[1], c.controllers[2]
 	snapshot := rolledBack.dataDirectory + ".snapshot"
+	c.waitForWitnesses(storeNames...)
 	c.createDisk("first")
 	rolledBack.kill()
 	require.NoError(t, os.CopyFS(snapshot, os.DirFS(rolledBack.dataDirectory)))
@@ -116,11 +116,26 @@ func TestOutdatedMajorityWaitsForLateNodes(t *testing.T) {
 		c.addresses = append(c.addresses, p.address)
 	}
 	restartOutdated()
-	var violation error
-	if disks, err := c.newClient().ListAllDisks(c.ctx, nil); err == nil && len(disks) < 2 {
-		violation = fmt.Errorf("the leader lists %d of 2 confirmed disks", len(disks))
+	c.waitForCallError("start controller-0,", func(client *apiclient.Client) error {
+		disks, err := client.ListAllDisks(c.ctx, nil)
+		require.Error(t, err, "the leader lists %d of 2 confirmed disks", len(disks))
+		return err
+	})
+	// Even with an operator's override, the outdated records stay closed without their witnesses.
+	c.restartWithOldRecords(c.controllers[1:])
+	c.waitForCallError("store-0 is absent", func(client *apiclient.Client) error {
+		disks, err := client.ListAllDisks(c.ctx, nil)
+		require.Error(t, err, "the leader lists %d of 2 confirmed disks", len(disks))
+		return err
+	})
+}
+
+func (c *cluster) restartWithOldRecords(controllers []*process) {
+	for _, p := range controllers {
+		p.kill()
+		p.arguments = append(p.arguments, "--accept-old-records")
+		p.start()
 	}
-	knownissue.ExpectIntermittentFailure(t, "late-nodes-hide-controller-rollback", violation)
 }
 
 func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
@@ -130,7 +145,7 @@ func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
 			t.Parallel()
 			c, restartOutdated := startClusterWithOutdatedMajority(t)
 			intact := c.controllers[0]
-			c.connectWitness()()
+			c.connectIdleHost()()
 
 			if fate == "is silent" {
 				intact.signal(syscall.SIGSTOP) // The nodes wait for it, and so reach the others late.
@@ -147,11 +162,8 @@ func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
 				require.Equal(t, []string{"first", "second"}, c.listDiskNames())
 				return
 			}
-			for _, p := range c.controllers[1:] {
-				p.kill()
-				p.arguments = append(p.arguments, "--accept-old-records")
-				p.start()
-			}
+			c.restartWithOldRecords(c.controllers[1:])
+			c.confirmRecords(awaitingConfirmation)
 			require.Equal(t, []string{"first"}, c.listDiskNames())
 		})
 	}

@@ -16,16 +16,16 @@ import (
 func TestRestartedNodeReplacesAStreamFromBeforeItsClockSteppedBack(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 0)
-	connection, err := transport.New(c.authority.Issue(pki.RoleHost, "witness"), nil).NewClient(c.addresses, pki.RoleController)
+	connection, err := transport.New(c.authority.Issue(pki.RoleHost, "idle"), nil).NewClient(c.addresses, pki.RoleController)
 	require.NoError(t, err)
 	defer connection.Close()
 	stream, err := nodelink.OpenHost(metadata.AppendToOutgoingContext(c.ctx, "drainless-stamp", fmt.Sprint(time.Now().Add(time.Hour).UnixNano())), connection)
 	require.NoError(t, err)
-	go sendWitnessMessages(c.ctx, stream)
+	go sendIdleHostMessages(c.ctx, stream)
 	isConnected := func() bool { return c.getStatus().ConnectedHostCount == 1 }
 	c.waitUntil("the first stream is admitted", isConnected)
 
-	c.connectWitness()
+	c.connectIdleHost()
 	for err == nil {
 		_, err = stream.Recv()
 	}

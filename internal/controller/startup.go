@@ -12,9 +12,8 @@ import (
 	"drainless/internal/rpc/transport"
 )
 
-// listenToNodes notes the positions of the nodes that connect before etcd has started, and
-// answers every call with the cause of the wait. listener stays open after stop.
-func (d *daemon) listenToNodes(listener net.Listener, getCause func() error) (stop func(), err error) {
+// serveCause answers every call with the cause for which etcd has not started. listener stays open after stop.
+func (d *daemon) serveCause(listener net.Listener, getCause func() error) (stop func(), err error) {
 	file, err := listener.(*net.TCPListener).File()
 	if err != nil {
 		return nil, err
@@ -25,8 +24,7 @@ func (d *daemon) listenToNodes(listener net.Listener, getCause func() error) (st
 		return nil, err
 	}
 	options := d.config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
-	server := grpc.NewServer(append(options, grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		d.nodePositions.NoteStream(stream.Context())
+	server := grpc.NewServer(append(options, grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Error(codes.Unavailable, getCause().Error())
 	}))...)
 	ctx, closeSockets := context.WithCancel(context.Background())

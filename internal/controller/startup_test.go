@@ -21,7 +21,7 @@ func TestStartDoesNotWaitForAStalledHandshake(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	stop, err := d.listenToNodes(listener, func() error { return io.EOF })
+	stop, err := d.serveCause(listener, func() error { return io.EOF })
 	require.NoError(t, err)
 
 	config, startTime := authority.Issue(pki.RoleHost, "host").NewClientTLSConfig(pki.RoleController, ""), time.Now()

@@ -229,6 +229,8 @@ func checkRestore(d *deployment) {
 	for _, number := range machineNumbers {
 		d.startDaemon("controller", number, restoreSetting)
 	}
+	d.waitForOutput("drainless cluster status", "restored from a backup")
+	d.waitForOutput("drainless cluster reconcile | sed -n 's/^To confirm: //p' | sh", "Confirmed")
 	d.waitForNodes()
 	d.waitForOutput("drainless vm list --host host-1", `database +running`)
 	d.waitForOutput("drainless vm list --host host-1", `late +running`)

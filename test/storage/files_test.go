@@ -19,7 +19,7 @@ func TestImportOfAChangingImageFails(t *testing.T) {
 	path, _ := c.CreateImage(1)
 	renewal := &apiv1.RenewDiskGrantRequest{DiskId: c.GetDisk("data").Id, GrantNumber: 2}
 	signalStores := func(signal unix.Signal) {
-		for _, store := range c.stores {
+		for _, store := range c.stores[1:] { // The first witnesses the grant, and is no quorum.
 			require.NoError(t, store.Signal(signal))
 		}
 	}

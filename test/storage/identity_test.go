@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -73,6 +74,9 @@ func TestLateHelloIsNotEvidenceOfRollback(t *testing.T) {
 		var address string
 		address, proxies[controller.Name] = startProxy(t, controller.Address)
 		c.restartNode(controller, "--advertise="+address)
+		c.WaitUntil(controller.Name+" has rejoined", func() bool {
+			return slices.ContainsFunc(c.GetStatus().Controllers, func(other *apiv1.ControllerStatus) bool { return other.Address == address && other.IsConnected })
+		})
 	}
 	controllers[2].Kill()
 	status, err := c.Operator.GetClusterStatus(t.Context(), &apiv1.GetClusterStatusRequest{})

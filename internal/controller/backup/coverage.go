@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"time"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/controller/witness"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -72,5 +74,5 @@ func (i *inventory) checkCoverage(path string) error {
 func (i *inventory) lacksWrites(previous *record.Leadership) bool {
 	lineage := previous.GetLineage()
 	position := &nodepb.LogPosition{LeaderTerm: previous.GetTerm(), RecordsId: lineage.GetRecordsId(), WriteCount: lineage.GetWriteCount()}
-	return !lineage.GetIsUnused() && record.CheckPosition(i.leadership, position) != nil
+	return !lineage.GetIsUnused() && witness.CheckPosition(i.leadership.GetLineage(), position, time.Now()) != nil
 }

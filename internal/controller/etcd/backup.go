@@ -124,6 +124,8 @@ func RestoreBackup(ctx context.Context, client *clientv3.Client, path string) er
 		return ctx.Err()
 	}
 	formatVersion := uint32(record.OldestFormatVersion)
+	// The first leader lists the backup's witnesses when it asks for a confirmation.
+	var lineage *record.Lineage
 	isRestoring := []clientv3.Cmp{isAbsent(leaderKey), isThisBackup}
 
 	err = commit([]clientv3.Cmp{isAbsent(leaderKey), isAbsent(restoredKey)}, clientv3.OpPut(restoredKey, digest), clientv3.OpPut(unfinishedKey, digest))
@@ -131,6 +133,9 @@ func RestoreBackup(ctx context.Context, client *clientv3.Client, path string) er
 		var copiedDigest string
 		copiedDigest, err = readBackup(path, func(page *apiv1.RecordPage) error {
 			formatVersion = max(formatVersion, page.RecordFormatVersion)
+			if leadership, err := record.DecodeLeadership(page.Leadership); err == nil {
+				lineage = leadership.Lineage
+			}
 			for remaining := page.Records; len(remaining) > 0; {
 				var changes []record.Change
 				changes, remaining = takeRestoreBatch(remaining)
@@ -145,7 +150,7 @@ func RestoreBackup(ctx context.Context, client *clientv3.Client, path string) er
 		}
 	}
 	if err == nil {
-		nobody := encodeLeadership(&record.Leadership{FormatVersion: formatVersion})
+		nobody := encodeLeadership(&record.Leadership{FormatVersion: formatVersion, Lineage: lineage})
 		err = commit(isRestoring, clientv3.OpDelete(unfinishedKey), clientv3.OpPut(leaderKey, string(nobody)))
 	}
 	if errors.Is(err, errRestoreEnded) {

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +29,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"drainless/internal/controller/record"
+	"drainless/internal/controller/witness"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodepb"
 )
@@ -59,8 +61,6 @@ type Election struct {
 	originHash    uint32
 	logger        *slog.Logger
 	warnings      rate.Sometimes
-	// acceptedTerm is set by AcceptRecords.
-	acceptedTerm uint64
 	// followedTerm is the latest term of another controller.
 	followedTerm atomic.Uint64
 
@@ -330,7 +330,7 @@ func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 		previous = nil
 	}
 	term := &Term{
-		lineage:  startLineage(previous, number, e.acceptedTerm),
+		lineage:  witness.StartLineage(previous, number, mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64()))),
 		election: e, Number: number, leaderRevision: state.leaderRevision, leaderValue: state.leaderValue,
 		formatVersion: max(state.leadership.FormatVersion, record.OldestFormatVersion),
 	}

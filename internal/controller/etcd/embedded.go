@@ -25,7 +25,6 @@ import (
 	"google.golang.org/grpc"
 
 	"drainless/internal/platform/filelock"
-	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -65,11 +64,10 @@ type MemberConfig struct {
 	// FlushLog, unless nil, returns once Logger has written its lines.
 	FlushLog func()
 	// The remaining fields apply to a Cluster of several members. AcceptsOldRecords
-	// starts the member although its log may lack committed entries.
+	// starts the member although an absent one may have a longer log.
 	AcceptsOldRecords bool
-	NodePositions     *nodelink.PositionTracker
-	// ListenToNodes fills NodePositions until stop, and answers each call with getCause.
-	ListenToNodes func(getCause func() error) (stop func(), err error)
+	// ServeCause answers each call to this controller with getCause, until stop.
+	ServeCause func(getCause func() error) (stop func(), err error)
 }
 
 // Member is an embedded etcd member. It has no client port: its only client is in this process.

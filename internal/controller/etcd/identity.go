@@ -10,7 +10,6 @@ import (
 	"net/http"
 
 	"drainless/internal/platform/clock"
-	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 )
 
@@ -22,7 +21,7 @@ const processPath = "/drainless-process"
 
 // holdPeerAddress serves the peer port until release, and returns once address is seen to lead
 // to it. If isEmpty, the port tells the other controllers that this member has no data.
-func holdPeerAddress(ctx context.Context, config MemberConfig, address string, isEmpty bool, logEnd *nodepb.LogPosition, wait *startWait) (release func(), err error) {
+func holdPeerAddress(ctx context.Context, config MemberConfig, address string, isEmpty bool, logEnd *logEntry, wait *startWait) (release func(), err error) {
 	listener, err := tls.Listen("tcp", config.PeerListen, config.Credentials.NewServerTLSConfig(pki.RoleController))
 	if err != nil {
 		return nil, fmt.Errorf("listen on --etcd-peer-listen: %w", err)
@@ -36,7 +35,7 @@ func holdPeerAddress(ctx context.Context, config MemberConfig, address string, i
 			case request.URL.Path == membersPath && isEmpty:
 				fmt.Fprint(writer, "[]")
 			case request.URL.Path == statePath:
-				serveState(writer, memberState{LogEnd: logEnd, Committed: config.NodePositions.GetPosition()})
+				serveState(writer, memberState{LogEnd: logEnd})
 			default:
 				http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
 			}

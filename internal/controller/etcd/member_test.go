@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 )
@@ -33,14 +32,15 @@ func TestLogIsFlushedBeforeEtcdEndsTheProcess(t *testing.T) {
 
 func TestMembersThatLackCommittedEntriesFormNoQuorum(t *testing.T) {
 	newState := func(index uint64, isRunning bool) memberState {
-		return memberState{LogEnd: &nodepb.LogPosition{EntryTerm: 2, EntryIndex: index}, IsRunning: isRunning}
+		return memberState{LogEnd: &logEntry{Term: 2, Index: index}, IsRunning: isRunning}
 	}
 	for name, test := range map[string]struct {
 		states        map[string]memberState
 		expectedNames []string
 	}{
-		"the candidate has not started": {map[string]memberState{"a": newState(5, false), "b": newState(10, false)}, []string{"b"}},
-		"one lags, one is absent":       {map[string]memberState{"a": newState(5, false), "b": newState(10, true)}, []string{"a"}},
+		"the candidate has not started": {map[string]memberState{"a": newState(5, false), "b": newState(10, false), "c": newState(5, false)}, []string{"b"}},
+		"two agree, one is absent":      {map[string]memberState{"a": newState(10, false), "b": newState(10, false)}, nil},
+		"one lags, one is absent":       {map[string]memberState{"a": newState(5, false), "b": newState(10, true)}, nil},
 		"two lag, one is absent":        {map[string]memberState{"a": newState(5, false), "b": newState(9, false)}, nil},
 		"two lag":                       {map[string]memberState{"a": newState(5, false), "b": newState(9, false), "c": newState(10, true)}, []string{"a"}},
 		"one that lags is running":      {map[string]memberState{"a": newState(5, false), "b": newState(9, true), "c": newState(10, true)}, nil},
@@ -50,7 +50,7 @@ func TestMembersThatLackCommittedEntriesFormNoQuorum(t *testing.T) {
 	} {
 		var actualNames []string
 		for ownName, state := range test.states {
-			if !state.IsRunning && checkVote(ownName, []string{"a", "b", "c"}, test.states, newState(10, false).LogEnd) == nil {
+			if !state.IsRunning && checkVote(ownName, []string{"a", "b", "c"}, test.states) == nil {
 				actualNames = append(actualNames, ownName)
 			}
 		}

@@ -71,7 +71,7 @@ func (m *Member) isRunning(ctx context.Context, member *membership.Member) bool 
 }
 
 // waitUntilReady returns once the member votes in a cluster that has a quorum, and is the one that --etcd-cluster names.
-// It serves the nodes meanwhile: one in its backlog would tell no controller its position.
+// It answers callers with the cause meanwhile.
 func (m *Member) waitUntilReady(ctx context.Context, wait *startWait) error {
 	defer wait.close()
 	server, warning := m.etcd.Server, rate.Sometimes{Interval: commitTimeout}

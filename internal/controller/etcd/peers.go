@@ -11,8 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"drainless/internal/rpc/nodelink"
-	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,8 +57,8 @@ func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (
 		handler.Handle("/", etcdhttp.NewPeerHandler(s.GetLogger(), s.Server))
 		handler.HandleFunc(statePath, func(writer http.ResponseWriter, request *http.Request) {
 			serveState(writer, memberState{
-				LogEnd:    slices.MaxFunc([]*nodepb.LogPosition{logEnd, s.getAppliedPosition()}, nodelink.CompareLogs),
-				Committed: config.NodePositions.GetPosition(), IsRunning: true, HasLeader: s.confirmLeader(request.Context()),
+				LogEnd:    slices.MaxFunc([]*logEntry{logEnd, s.getAppliedEntry()}, compareEntries),
+				IsRunning: true, HasLeader: s.confirmLeader(request.Context()),
 			})
 		})
 		s.peerServer.Handler = handler
@@ -89,10 +87,10 @@ func (s *server) confirmLeader(ctx context.Context) bool {
 	return err == nil
 }
 
-func (s *server) getAppliedPosition() *nodepb.LogPosition {
+func (s *server) getAppliedEntry() *logEntry {
 	// The index comes first, so that a concurrent change cannot give a position beyond the log.
 	index := s.Server.AppliedIndex()
-	return &nodepb.LogPosition{EntryTerm: s.Server.Term(), EntryIndex: index}
+	return &logEntry{Term: s.Server.Term(), Index: index}
 }
 
 func (s *server) closePeerPort() {

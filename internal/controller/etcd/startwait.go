@@ -14,7 +14,7 @@ type startWait struct {
 	startTime time.Time
 	cause     atomic.Pointer[error]
 	warning   rate.Sometimes
-	// stopListening is nil until listenToNodes.
+	// stopListening is nil until startListening.
 	stopListening func()
 }
 
@@ -24,9 +24,9 @@ func newStartWait(config MemberConfig) *startWait {
 	return w
 }
 
-func (w *startWait) listenToNodes() (err error) {
-	if w.stopListening == nil && w.config.ListenToNodes != nil {
-		w.stopListening, err = w.config.ListenToNodes(func() error { return *w.cause.Load() })
+func (w *startWait) startListening() (err error) {
+	if w.stopListening == nil && w.config.ServeCause != nil {
+		w.stopListening, err = w.config.ServeCause(func() error { return *w.cause.Load() })
 	}
 	return err
 }
@@ -44,13 +44,13 @@ func (w *startWait) reportCause(cause error) error {
 	return w.serveCause(cause)
 }
 
-// serveCause answers callers with cause, and notes the positions of the nodes among them.
+// serveCause answers callers with cause.
 func (w *startWait) serveCause(cause error) error {
 	if w.isOrdinaryStart() {
 		return nil
 	}
 	w.cause.Store(&cause)
-	return w.listenToNodes()
+	return w.startListening()
 }
 
 func (w *startWait) close() {

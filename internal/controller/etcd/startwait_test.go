@@ -5,11 +5,9 @@ import (
 	"log/slog"
 	"net"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 )
@@ -21,11 +19,11 @@ func newConfigWithSilentPeer(t *testing.T) (MemberConfig, net.Listener) {
 	t.Cleanup(func() { peer.Close() })
 	return MemberConfig{
 		Credentials: pkitest.NewAuthority(t).Issue(pki.RoleController, "first"), Logger: slog.New(slog.DiscardHandler),
-		ControllerAddress: "127.0.0.1:1", DataDirectory: t.TempDir(), PeerListen: "127.0.0.1:0", NodePositions: &nodelink.PositionTracker{},
+		ControllerAddress: "127.0.0.1:1", DataDirectory: t.TempDir(), PeerListen: "127.0.0.1:0",
 	}, peer
 }
 
-func TestMemberListensToNodesWhileItWaitsForAQuorum(t *testing.T) {
+func TestMemberServesTheCauseWhileItWaitsForAQuorum(t *testing.T) {
 	config, peer := newConfigWithSilentPeer(t)
 	member, err := StartMember(t.Context(), config)
 	require.NoError(t, err)
@@ -43,7 +41,7 @@ func TestMemberListensToNodesWhileItWaitsForAQuorum(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	isStopped := false
-	config.ListenToNodes = func(func() error) (func(), error) {
+	config.ServeCause = func(func() error) (func(), error) {
 		cancel()
 		return func() { isStopped = true }, peer.Close()
 	}
@@ -52,17 +50,14 @@ func TestMemberListensToNodesWhileItWaitsForAQuorum(t *testing.T) {
 	require.True(t, isStopped)
 }
 
-func TestWaitForASilentPeerOutlastsItsFirstRefusal(t *testing.T) {
+func TestMemberWaitsForAPeerThatIsSilentAndThenRefuses(t *testing.T) {
 	t.Parallel()
 	config, peer := newConfigWithSilentPeer(t)
 	// This is called after the first request to the peer has timed out.
-	config.ListenToNodes = func(func() error) (func(), error) { return func() {}, peer.Close() }
-	ctx, cancel := context.WithTimeout(t.Context(), peerTimeout+electionDelay+time.Second)
+	config.ServeCause = func(func() error) (func(), error) { return func() {}, peer.Close() }
+	ctx, cancel := context.WithTimeout(t.Context(), 4*peerTimeout)
 	defer cancel()
 	wait := newStartWait(config)
-	if err := waitUntilVoteIsSafe(ctx, config, map[string]string{"first": "", "second": peer.Addr().String()}, nil, wait); err != nil {
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-	} else {
-		require.Greater(t, time.Since(wait.startTime), nodelink.MaxConnectTimeout, "the member may vote before the nodes have left the silent peer")
-	}
+	require.ErrorIs(t, waitUntilVoteIsSafe(ctx, config, map[string]string{"first": "", "second": peer.Addr().String()}, nil, wait), context.DeadlineExceeded)
+	require.ErrorContains(t, *wait.cause.Load(), "start second, or restart this controller once with --accept-old-records")
 }

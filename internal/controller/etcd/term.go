@@ -17,6 +17,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/controller/witness"
 	"drainless/internal/platform/clock"
 )
 
@@ -55,11 +56,19 @@ type Term struct {
 // proves that the term had not ended when it began. After an error the changes
 // may or may not be applied, and the term is over.
 func (t *Term) Commit(ctx context.Context, changes []record.Change) error {
+	if len(changes) == 0 {
+		return t.CommitLineage(ctx, t.lineage, nil)
+	}
+	return t.CommitLineage(ctx, witness.AdvanceLineage(t.lineage, changes), changes)
+}
+
+// CommitLineage is Commit with the result of witness.Tracker.PrepareWrite.
+func (t *Term) CommitLineage(ctx context.Context, lineage *record.Lineage, changes []record.Change) error {
 	operations := buildOperations(changes)
 	for _, change := range changes {
 		t.formatVersion = max(t.formatVersion, record.GetFormatVersion(change.Key))
 	}
-	t.lineage = advanceLineage(t.lineage, changes)
+	t.lineage = lineage
 	leadership := t.newLeadership(t.election.name)
 	response, err := repeatRequest(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
 		return t.sendTransaction(ctx, leadership, operations)
@@ -150,7 +159,8 @@ func (t *Term) End(resign bool) {
 func (t *Term) newLeadership(name string) *record.Leadership {
 	t.sequence++
 	return &record.Leadership{
-		FormatVersion: t.formatVersion, Name: name, Address: t.election.address, OriginHash: t.election.originHash, Term: t.Number, Sequence: t.sequence, Lineage: t.lineage,
+		FormatVersion: t.formatVersion, Name: name, Address: t.election.address, OriginHash: t.election.originHash, Term: t.Number, Sequence: t.sequence,
+		Lineage: t.lineage, TakesPositionReports: true,
 	}
 }
 

@@ -23,7 +23,6 @@ import (
 	"drainless/internal/controller/relay"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/feature"
-	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -56,9 +55,6 @@ type Config struct {
 	Origin  *nodepb.Origin
 	// GetLeader is etcd.Election.GetLeader.
 	GetLeader func() (leadership *record.Leadership, isLive bool, termChanged <-chan struct{})
-	// GetPosition is etcd.Member.GetPosition.
-	GetPosition   func(*record.Leadership) *nodepb.LogPosition
-	NodePositions *nodelink.PositionTracker
 }
 
 // Gateway implements the host and store services.
@@ -71,6 +67,8 @@ type Gateway struct {
 	link atomic.Pointer[leaderLink]
 	// contactTime is when the leader last sent anything.
 	contactTime atomic.Pointer[time.Time]
+	// followedPosition is the last witnessed position that any leader has sent.
+	followedPosition atomic.Pointer[nodepb.LogPosition]
 	// refusalLog keeps a whole fleet's retries out of the log.
 	refusalLog rate.Sometimes
 
@@ -82,21 +80,19 @@ type Gateway struct {
 // commandReceiver is a session of either kind.
 type commandReceiver interface {
 	deliver(link *leaderLink, envelope *relay.Envelope)
+	reportStorePosition(link *leaderLink)
 }
 
 // leaderLink is one stream to one leader.
 type leaderLink struct {
 	ctx   context.Context
 	queue chan *relay.Envelope
-	// leadership is the leader key when the link began, and getLeader is Config.GetLeader.
+	// leadership is the leader key when the link began.
 	leadership *record.Leadership
-	getLeader  func() (*record.Leadership, bool, <-chan struct{})
 	// hasDeferredHellos is set until reportHealth has told the leader.
 	hasDeferredHellos atomic.Bool
-	// areRecordsConfirmed is the leader's last relay.Envelope.are_records_confirmed.
-	areRecordsConfirmed atomic.Bool
-	// hasRefusedHost is set by the first refusal of a host. The leader needs no others.
-	hasRefusedHost atomic.Bool
+	// witnessedPosition is the leader's last relay.Envelope.witnessed_position.
+	witnessedPosition atomic.Pointer[nodepb.LogPosition]
 }
 
 func (l *leaderLink) send(envelope *relay.Envelope) {
@@ -154,18 +150,22 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	if err != nil {
 		return err
 	}
-	if err := stream.Send(&relay.Batch{Address: g.config.Address, ProcessId: processID, Origin: g.config.Origin, Term: leadership.Term, Features: feature.ListNames()}); err != nil {
+	if err := stream.Send(&relay.Batch{
+		Address: g.config.Address, ProcessId: processID, Origin: g.config.Origin, Term: leadership.Term,
+		Features: feature.ListNames(), FollowedPosition: g.followedPosition.Load(),
+	}); err != nil {
 		return err
 	}
-	link := &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes), leadership: leadership, getLeader: g.config.GetLeader}
+	link := &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes), leadership: leadership}
 	g.link.Store(link)
 	defer g.link.Store(nil)
 	go g.reportHealth(link)
+	go g.reportStorePositions(link)
 	return relay.Exchange(ctx, stream, link.queue, func(batch *relay.Batch) {
 		g.contactTime.Store(new(time.Now()))
 		for _, envelope := range batch.Envelopes {
-			if body, isConfirmation := envelope.Body.(*relay.Envelope_AreRecordsConfirmed); isConfirmation {
-				link.areRecordsConfirmed.Store(body.AreRecordsConfirmed)
+			if position := envelope.GetWitnessedPosition(); position != nil {
+				g.noteWitnessedPosition(link, position)
 				continue
 			}
 			g.mutex.Lock()

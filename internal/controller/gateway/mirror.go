@@ -213,3 +213,14 @@ func (*hostMirror) buildHeartbeatAnswer(position *nodepb.LogPosition) *nodepb.Ho
 func (*storeMirror) buildHeartbeatAnswer(position *nodepb.LogPosition) *nodepb.StoreCommand {
 	return &nodepb.StoreCommand{CommittedPosition: position}
 }
+
+func (m *hostMirror) buildPositionReport() *relay.PositionReport {
+	return &relay.PositionReport{HasData: len(m.copies) > 0}
+}
+
+func (m *storeMirror) buildPositionReport() *relay.PositionReport {
+	return &relay.PositionReport{
+		IsStore: true, HasData: len(m.segments) > 0,
+		Incarnation: m.description.Position.Incarnation, FailureDomain: m.description.FailureDomain, MachineId: m.description.MachineId,
+	}
+}

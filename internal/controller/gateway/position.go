@@ -1,38 +1,68 @@
 package gateway
 
 import (
-	"errors"
+	"maps"
+	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
+	"drainless/internal/controller/witness"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 )
 
-// checkPosition returns a gRPC status if the node may not follow the leader of link. It needs relayMutex.
-func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
-	if link == nil || link == s.link {
-		return nil
+// Positions travel apart from the Hellos. A leader needs its witnesses before it can
+// release anything, and the store nodes' Hellos are the last that it takes.
+
+// reportStorePositions spares a new leader the wait for its witnesses' next heartbeats.
+func (g *Gateway) reportStorePositions(link *leaderLink) {
+	g.mutex.Lock()
+	sessions := slices.Collect(maps.Values(g.sessions))
+	g.mutex.Unlock()
+	for _, s := range sessions {
+		s.reportStorePosition(link)
 	}
-	leadership := link.getLeadership()
-	err := record.CheckPosition(leadership, s.position.GetPosition())
-	if err == nil {
-		return nil
-	}
-	if isStore := s.role == pki.RoleStore; isStore || !link.hasRefusedHost.Swap(true) {
-		refusal := &relay.PositionRefusal{IsStore: isStore, IsRolledBack: errors.Is(err, record.ErrRolledBack), Cause: err.Error()}
-		link.send(&relay.Envelope{Node: s.node, Body: &relay.Envelope_PositionRefusal{PositionRefusal: refusal}})
-	}
-	return status.Error(codes.FailedPrecondition, err.Error())
 }
 
-// hasPosition reports whether the node has followed the records of the leader of link.
-func (s *session[Message, Command]) hasPosition(link *leaderLink) bool {
-	id := s.position.GetPosition().GetRecordsId()
-	return id != 0 && id == link.getLeadership().GetLineage().GetRecordsId()
+func (s *session[Message, Command]) reportStorePosition(link *leaderLink) {
+	if s.role != pki.RoleStore {
+		return
+	}
+	s.relayMutex.Lock()
+	defer s.relayMutex.Unlock()
+	if !s.hasHello || s.isClosed || link != s.gateway.link.Load() {
+		return
+	}
+	if err := s.checkPosition(link); err != nil {
+		s.cancel(err)
+	}
+}
+
+// checkPosition returns a gRPC status if the node may not follow the leader of link. It needs relayMutex, and a Hello in the mirror.
+func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
+	if link == nil || link == s.checkedLink {
+		return nil
+	}
+	s.mutex.Lock()
+	report := s.mirror.buildPositionReport()
+	report.Position, report.CanWitness = s.position.GetPosition(), s.canWitness
+	err := witness.CheckPosition(link.leadership.GetLineage(), report.Position, time.Now())
+	if err == nil {
+		s.checkedLink = link
+	}
+	s.mutex.Unlock()
+	// Only the leader knows whether its records are still unused.
+	mayDisprove := report.HasData && link.leadership.GetLineage().GetIsUnused()
+	if link.leadership.GetTakesPositionReports() && (report.IsStore || mayDisprove || err != nil && len(link.queue) < hostReplayBacklog) {
+		link.send(&relay.Envelope{Session: s.id, Node: s.node, Body: &relay.Envelope_PositionReport{PositionReport: report}})
+	}
+	if err != nil {
+		return status.Errorf(codes.FailedPrecondition, "%v; %s", err, witness.Remedy)
+	}
+	return nil
 }
 
 // advancePosition returns the position for the answer to a heartbeat, or nil. link has passed checkPosition.
@@ -40,21 +70,21 @@ func (s *session[Message, Command]) advancePosition(link *leaderLink) *nodepb.Lo
 	if link == nil || !s.expectsPosition {
 		return nil
 	}
-	// A leader of an earlier release has no lineage, and confirms nothing.
-	if link.leadership.GetLineage() != nil && !link.areRecordsConfirmed.Load() {
+	position := link.witnessedPosition.Load()
+	if position.GetRecordsId() == 0 || position.IsUnused {
 		return nil
 	}
-	position := s.gateway.config.GetPosition(link.getLeadership())
 	s.position.FollowPosition(position)
 	return position
 }
 
-// getLeadership returns the latest leader key of the link's term.
-func (l *leaderLink) getLeadership() *record.Leadership {
-	if l.getLeader != nil {
-		if current, _, _ := l.getLeader(); current.Term == l.leadership.Term {
-			return current
-		}
+// takesHellos is false while the leader's records are closed.
+func (l *leaderLink) takesHellos() bool {
+	return !l.leadership.GetTakesPositionReports() || l.witnessedPosition.Load() != nil
+}
+
+func (g *Gateway) noteWitnessedPosition(link *leaderLink, position *nodepb.LogPosition) {
+	if link.witnessedPosition.Store(position); position.RecordsId != 0 {
+		g.followedPosition.Store(position)
 	}
-	return l.leadership
 }

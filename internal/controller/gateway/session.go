@@ -39,6 +39,8 @@ type mirror[Message, Command any] interface {
 	// unwrap records a command, and returns what the node needs of it, or nil.
 	unwrap(envelope *relay.Envelope) *Command
 	buildHeartbeatAnswer(position *nodepb.LogPosition) *Command
+	// buildPositionReport leaves out what only the stream's metadata has.
+	buildPositionReport() *relay.PositionReport
 }
 
 type session[Message, Command any] struct {
@@ -50,6 +52,7 @@ type session[Message, Command any] struct {
 	stamp       int64
 	// expectsPosition is false for a node of an earlier release, which would take the position for a command.
 	expectsPosition bool
+	canWitness      bool
 	// position is what the node remembers of the records.
 	position nodelink.PositionTracker
 	stream   grpc.BidiStreamingServer[Message, Command]
@@ -66,6 +69,8 @@ type session[Message, Command any] struct {
 
 	mutex  sync.Mutex
 	mirror mirror[Message, Command]
+	// checkedLink has accepted the node's position. A change also needs relayMutex.
+	checkedLink *leaderLink
 	// link has had the node's Hello.
 	link      *leaderLink
 	commands  []*Command
@@ -81,8 +86,7 @@ func serveNode[Message, Command any](g *Gateway, role pki.Role, stream grpc.Bidi
 	defer cancel(nil)
 	s := &session[Message, Command]{gateway: g, node: identity.Name, role: role, stamp: nodelink.GetStamp(ctx), stream: stream, cancel: cancel, mirror: state}
 	s.certificate = transport.GetPeerCertificate(ctx)
-	s.expectsPosition = s.position.NoteStream(ctx)
-	g.config.NodePositions.NotePosition(s.position.GetPosition())
+	s.expectsPosition, s.canWitness = s.position.NoteStream(ctx), nodelink.CanWitness(ctx)
 	g.mutex.Lock()
 	g.lastSession++
 	s.id = g.lastSession
@@ -119,32 +123,43 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	s.relayMutex.Lock()
 	defer s.relayMutex.Unlock()
 	isHello, isHeartbeat := s.mirror.classify(message)
-	if s.hasHello = s.hasHello || isHello; !s.hasHello {
+	if !s.hasHello && !isHello {
 		return status.Error(codes.InvalidArgument, "the first message must be a Hello")
 	}
 	if s.isClosed {
 		return nil
 	}
 	link := s.gateway.link.Load()
+	var hello, envelope *relay.Envelope
+	var err error
+	if isHello {
+		s.mutex.Lock()
+		hello, err = s.mirror.apply(message)
+		s.mutex.Unlock()
+		if s.hasHello = err == nil; err != nil {
+			return err
+		}
+	}
 	if err := s.checkPosition(link); err != nil {
 		return err
 	}
+	if storeMessage, _ := any(message).(*nodepb.StoreMessage); storeMessage.GetSavedPosition() != nil {
+		if link != nil {
+			link.send(&relay.Envelope{Session: s.id, Body: &relay.Envelope_StoreMessage{StoreMessage: storeMessage}})
+		}
+		return nil
+	}
 
 	s.mutex.Lock()
-	if isHeartbeat && s.shouldDeferHello(link) {
-		// The mirror keeps this heartbeat's reports until a later one replays the Hello.
+	if link != nil && !link.takesHellos() || (isHello || isHeartbeat) && s.shouldDeferHello(link) {
+		// The mirror keeps this message's reports until a later heartbeat replays the Hello.
 		link = nil
 	}
-	var hello *relay.Envelope
-	if link != nil && link != s.link && !isHello {
-		hello = s.mirror.buildHello()
-	}
-	envelope, err := s.mirror.apply(message)
-	if isHello {
-		hello, envelope = envelope, nil
-		if s.shouldDeferHello(link) {
-			link = nil
+	if !isHello {
+		if link != nil && link != s.link {
+			hello = s.mirror.buildHello()
 		}
+		envelope, err = s.mirror.apply(message)
 	}
 	if err == nil {
 		s.link = link
@@ -161,7 +176,6 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 		s.helloCount++
 		hello.Session, hello.Node, hello.Stamp, hello.HelloNumber = s.id, s.node, s.stamp, s.helloCount
 		hello.CertificateSerialNumber, hello.CertificateNotBeforeUnix = s.certificate.SerialNumber, s.certificate.NotBeforeUnix
-		hello.HasPosition = s.hasPosition(link)
 		link.send(hello)
 	}
 	if envelope != nil {
@@ -194,15 +208,18 @@ func (s *session[Message, Command]) close() {
 	s.relayMutex.Lock()
 	defer s.relayMutex.Unlock()
 	s.isClosed = true
-	if s.link != nil {
-		s.link.send(&relay.Envelope{Session: s.id})
+	if s.checkedLink != nil {
+		s.checkedLink.send(&relay.Envelope{Session: s.id})
 	}
 }
 
 func (s *session[Message, Command]) deliver(link *leaderLink, envelope *relay.Envelope) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
+	switch position := envelope.GetStoreCommand().GetPositionToSave(); {
+	case position != nil && link == s.checkedLink:
+		s.position.FollowPosition(position)
+		s.queueCommand(s.mirror.unwrap(envelope))
 	case link != s.link:
 	case envelope.Refusal != "":
 		s.cancel(status.Error(codes.FailedPrecondition, envelope.Refusal))

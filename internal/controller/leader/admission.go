@@ -35,10 +35,10 @@ func checkSameProcess(identity pki.Identity, connected, newcomer process) error 
 
 // registerLink applies the first batch of a link. Its error is a gRPC status.
 func (l *Leader) registerLink(link *gatewayLink, batch *relay.Batch) error {
-	if batch.Term != 0 && batch.Term != l.term.Number {
-		return status.Errorf(codes.Unavailable, "the link is for term %d, and this is term %d", batch.Term, l.term.Number)
-	}
 	identity := pki.Identity{Name: link.controller, Role: pki.RoleController}
+	if err := l.core.AdmitFeatures(identity, batch.Features); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 	link.process = process{address: batch.Address, origin: batch.Origin}
 	for other := range l.links {
 		if other.controller != link.controller {
@@ -87,8 +87,6 @@ func (l *Leader) applyStoreHello(link *gatewayLink, envelope *relay.Envelope, he
 	candidate := newNode(link, envelope, pki.RoleStore, process{address: hello.Address, origin: hello.Origin})
 	if l.admitNode(candidate, hello.Features) {
 		l.startSession(candidate)
-		l.evidence.noteAdmission(candidate.Name, envelope.HasPosition)
-		l.publishEvidence()
 		l.core.ConnectStore(candidate.Name, candidate.session, hello)
 	}
 }

@@ -12,15 +12,15 @@ const isolationTimeout = 15 * time.Second
 var ErrIsolated = errors.New("no other controller and at most half of the nodes reach this leader at its --advertise address")
 
 // checkIsolation requires the mutex.
-func (l *Leader) checkIsolation() error {
-	for link := range l.links {
+func (l *Leader) checkIsolation(isIsolated func() bool) error {
+	for link := range l.trackedLinks {
 		if link.controller != l.name {
 			l.MayResign, l.isolationTime = true, time.Time{}
 			return nil
 		}
 	}
 	switch {
-	case !l.MayResign || !l.core.IsIsolated():
+	case !l.MayResign || !isIsolated():
 		l.isolationTime = time.Time{}
 	case l.isolationTime.IsZero():
 		l.isolationTime = time.Now()

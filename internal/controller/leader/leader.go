@@ -1,12 +1,14 @@
 // Package leader runs the core for one term. It serializes the core's inputs,
 // commits its writes in batches, and releases each command and each answer only
-// after the writes that precede it.
+// after a witness has saved the position of the writes that precede it.
 package leader
 
 import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
+	"drainless/internal/controller/witness"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -37,23 +40,22 @@ var errNotLeader = status.Error(codes.Unavailable, "this controller is not the l
 type Leader struct {
 	// ListEtcdMembers, unless nil, returns the current core.Config.EtcdMembers. Set it before Run.
 	ListEtcdMembers func() []string
-	// StoreReportDeadline is until when API calls wait for areRecordsConfirmed. Set it before Run.
-	StoreReportDeadline time.Time
 	// MayResign allows ErrIsolated even if no other controller has reached this term. Set it before Run.
 	MayResign bool
-	// AcceptsOldRecords allows ErrOldRecords. Set it before Run and ServeGateway.
-	AcceptsOldRecords bool
 
-	name string
-	term *etcd.Term
+	name      string
+	term      *etcd.Term
+	startTime time.Time
+	// closedStatus counts the records with which the term began.
+	closedStatus    *apiv1.ClusterStatus
+	hasEmptyRecords bool
 	// loaded is closed when core exists, and ended when the term is over.
 	loaded, ended chan struct{}
 	// writeQueued wakes the committer.
 	writeQueued  chan struct{}
 	apiCallCount atomic.Uint64
-	// publishEvidence sets these two.
-	recordsRefusal      atomic.Pointer[relay.PositionRefusal]
-	areRecordsConfirmed atomic.Bool
+	// recordsState is the tracker's apiv1.RecordsState.
+	recordsState atomic.Int32
 	// tickTime is when the core last ran its timers. It is nil until then.
 	tickTime atomic.Pointer[time.Time]
 
@@ -61,29 +63,40 @@ type Leader struct {
 	core  *core.Core
 	// pendingGroups are the writes that no transaction has taken yet.
 	pendingGroups [][]record.Change
-	// These count groups.
-	queuedCount, committedCount uint64
-	deferredActions             []deferredAction
-	watchers                    map[core.Topic]map[chan struct{}]struct{}
+	releaseQueue
+	watchers map[core.Topic]map[chan struct{}]struct{}
 	sessionTable
-	evidence recordsEvidence
+	tracker *witness.Tracker
+	// trackedLinks also has the links that wait for the core.
+	trackedLinks       map[*gatewayLink]struct{}
+	reportedStreams    map[witness.Session]reportedStream
+	lastReportedStream witness.Session
 	// isolationTime is since when ErrIsolated has applied, or zero.
 	isolationTime time.Time
 
 	etcdCallCount, etcdWriteCount, hostMessageCount uint64
 }
 
-// deferredAction runs, with the mutex, once groupCount groups are committed.
-type deferredAction struct {
-	groupCount uint64
-	run        func()
+// New returns the leader of term, which begins with records. voters is witness.Config.Voters.
+func New(name string, term *etcd.Term, records []record.Record, voters []string) *Leader {
+	l := &Leader{
+		name: name, term: term, startTime: time.Now(), closedStatus: newClosedStatus(records), hasEmptyRecords: len(records) == 0,
+		loaded: make(chan struct{}), ended: make(chan struct{}), writeQueued: make(chan struct{}, 1),
+		watchers: map[core.Topic]map[chan struct{}]struct{}{}, sessionTable: newSessionTable(),
+		trackedLinks: map[*gatewayLink]struct{}{}, reportedStreams: map[witness.Session]reportedStream{},
+	}
+	l.tracker = witness.New(witness.Config{Lineage: term.GetLineage(), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Voters: voters}, l.startTime)
+	l.publishTracker()
+	sink{l}.Write(nil) // The last writes of the previous term may lack a witness.
+	return l
 }
 
-// New returns the leader of term. Only ServeGateway may be called before Run has loaded the core.
-func New(name string, term *etcd.Term) *Leader {
-	return &Leader{
-		name: name, term: term, loaded: make(chan struct{}), ended: make(chan struct{}), writeQueued: make(chan struct{}, 1),
-		watchers: map[core.Topic]map[chan struct{}]struct{}{}, sessionTable: newSessionTable(),
+func (l *Leader) isLoaded() bool {
+	select {
+	case <-l.loaded:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -91,9 +104,8 @@ func (l *Leader) loadCore(ctx context.Context, config core.Config, records []rec
 	config.Sink, config.Term = sink{l}, l.term.Number
 	if onAttemptEnded := config.OnAttemptEnded; onAttemptEnded != nil {
 		// If the write is lost, the next leader ends the attempt again.
-		config.OnAttemptEnded = func(migration *apiv1.Migration) { l.runWhenCommitted(func() { onAttemptEnded(migration) }) }
+		config.OnAttemptEnded = func(migration *apiv1.Migration) { l.runWhenWitnessed(func() { onAttemptEnded(migration) }) }
 	}
-	l.evidence = newRecordsEvidence(records, time.Now())
 	var loadErr error
 	err := l.runWhileRenewing(ctx, loadTimeout, func() {
 		if l.core, loadErr = core.New(config, records, time.Now()); loadErr == nil {
@@ -136,14 +148,23 @@ func (l *Leader) runWhileRenewing(ctx context.Context, timeout time.Duration, wo
 	return fmt.Errorf("the core has been busy for %s", timeout)
 }
 
-// Run builds the core from records, calls onLoaded, and serves the term until ctx ends or a
+// Run waits until records are open, builds the core from them, calls onLoaded, and serves the term until ctx ends or a
 // commit fails. It returns the cause. It sets config.Sink and config.Term, and takes ownership of records.
 func (l *Leader) Run(ctx context.Context, config core.Config, records []record.Record, onLoaded func()) error {
 	defer close(l.ended)
+	if err := l.waitUntilOpen(ctx, config.Logger); err != nil {
+		return err
+	}
+	l.updateTracker(l.sendWitnessedPositions)
 	if err := l.loadCore(ctx, config, records); err != nil {
 		return err
 	}
-	close(l.loaded)
+	l.update(func() {
+		close(l.loaded)
+		for link := range l.trackedLinks {
+			l.applyBatch(link, &relay.Batch{})
+		}
+	})
 	onLoaded()
 	go func() {
 		ticker, balanceTicker := time.NewTicker(tickInterval), time.NewTicker(balanceInterval)
@@ -152,7 +173,10 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 		for {
 			l.tickTime.Store(new(time.Now()))
 			l.update(func() {
-				l.publishEvidence()
+				l.tracker.SetTime(time.Now())
+				l.tracker.UpdateWitnesses(l.core.CanStoreWitness)
+				l.publishTracker()
+				l.sendWitnessedPositions()
 				if l.ListEtcdMembers != nil {
 					l.core.SetEtcdMembers(l.ListEtcdMembers())
 				}
@@ -193,20 +217,23 @@ func (l *Leader) commitWrites(ctx context.Context) error {
 	var changes []record.Change
 	var groupCount int
 	var termErr error
+	lineage, needsWrite := l.term.GetLineage(), false
 	for {
 		err := l.runWhileRenewing(ctx, blockedTimeout, func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			l.finishBatch(len(changes), groupCount)
+			l.finishBatch(len(changes), groupCount, lineage.WriteCount)
 			changes, groupCount = l.takeBatch()
-			termErr = cmp.Or(l.core.CheckTerm(), l.checkIsolation(), l.checkAcceptance())
+			needsWrite = groupCount > 0 || l.tracker.NeedsWrite()
+			lineage = l.tracker.PrepareWrite(changes)
+			termErr = cmp.Or(l.core.CheckTerm(), l.checkIsolation(l.core.IsIsolated), l.tracker.CheckTerm())
 		})
 		if err != nil {
 			return err
 		} else if termErr != nil {
 			return termErr
 		}
-		if groupCount == 0 {
+		if !needsWrite {
 			select {
 			case <-l.writeQueued:
 				continue
@@ -215,7 +242,7 @@ func (l *Leader) commitWrites(ctx context.Context) error {
 			case <-time.After(etcd.RenewalInterval):
 			}
 		}
-		if err := l.term.Commit(ctx, changes); err != nil {
+		if err := l.term.CommitLineage(ctx, lineage, changes); err != nil {
 			return err
 		}
 	}
@@ -242,26 +269,17 @@ func (l *Leader) takeBatch() (changes []record.Change, groupCount int) {
 	return changes, groupCount
 }
 
-func (l *Leader) finishBatch(changeCount, groupCount int) {
+func (l *Leader) finishBatch(changeCount, groupCount int, writeCount uint64) {
 	if changeCount > 0 {
 		l.etcdCallCount++
 		l.etcdWriteCount += uint64(changeCount)
 	}
-	l.committedCount += uint64(groupCount)
-	for len(l.deferredActions) > 0 && l.deferredActions[0].groupCount <= l.committedCount {
-		l.deferredActions[0].run()
-		l.deferredActions[0].run = nil
-		l.deferredActions = l.deferredActions[1:]
+	l.tracker.SetTime(time.Now())
+	l.tracker.NoteCommit()
+	if l.tracker.CheckTerm() == nil { // A new generation counts its writes from zero.
+		l.noteCommit(groupCount, writeCount)
 	}
-}
-
-// runWhenCommitted runs action after every write so far. It needs the mutex.
-func (l *Leader) runWhenCommitted(action func()) {
-	if l.committedCount == l.queuedCount {
-		action()
-		return
-	}
-	l.deferredActions = append(l.deferredActions, deferredAction{groupCount: l.queuedCount, run: action})
+	l.publishTracker()
 }
 
 // sink is the core.Sink of a Leader. The core calls it with the mutex held.
@@ -269,18 +287,20 @@ type sink struct{ *Leader }
 
 func (s sink) Write(changes []record.Change) {
 	s.pendingGroups = append(s.pendingGroups, changes)
-	s.queuedCount++
+	if s.queuedCount++; slices.ContainsFunc(changes, changesPermit) {
+		s.permitCount = s.queuedCount
+	}
 	signal(s.writeQueued)
 }
 
 func (s sink) SendToHost(session core.Session, command *nodepb.HostCommand) {
-	s.runWhenCommitted(func() {
+	s.runWhenWitnessed(func() {
 		s.sendToNode(session, &relay.Envelope{Body: &relay.Envelope_HostCommand{HostCommand: command}})
 	})
 }
 
 func (s sink) SendToStore(session core.Session, command *nodepb.StoreCommand) {
-	s.runWhenCommitted(func() {
+	s.runWhenWitnessed(func() {
 		s.sendToNode(session, &relay.Envelope{Body: &relay.Envelope_StoreCommand{StoreCommand: command}})
 	})
 }

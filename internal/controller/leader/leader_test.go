@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +55,10 @@ func (s gatewayStream) Recv() (*relay.Batch, error) {
 	}
 }
 
+func (s gatewayStream) receiveCommands() []*relay.Envelope {
+	return slices.DeleteFunc((<-s.fromLeader).Envelopes, func(envelope *relay.Envelope) bool { return envelope.GetWitnessedPosition() != nil })
+}
+
 var logger = slog.New(slog.DiscardHandler)
 
 func electLeader(t *testing.T) *leader.Leader {
@@ -66,7 +71,7 @@ func electLeader(t *testing.T) *leader.Leader {
 	t.Cleanup(member.Close)
 	term, _, err := etcd.NewElection(member.Client, "controller", "127.0.0.1:1", nil, logger).WaitForTerm(t.Context())
 	require.NoError(t, err)
-	return leader.New("controller", term)
+	return leader.New("controller", term, nil, nil)
 }
 
 // A gateway that receives nothing from the leader drops its nodes, and in a large fleet the indexing can take that long.
@@ -83,13 +88,13 @@ func TestGatewayReceivesLeaderHeartbeatsDuringIndexing(t *testing.T) {
 	hello := &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: &nodepb.StoreHello{Features: feature.ListNames(), Position: &nodepb.StorePosition{Incarnation: 1}}}}
 	stream.toLeader <- &relay.Batch{Envelopes: []*relay.Envelope{{Session: 7, Node: "store", Body: &relay.Envelope_StoreMessage{StoreMessage: hello}}}}
 	for range 3 {
-		require.Empty(t, (<-stream.fromLeader).Envelopes)
+		require.Empty(t, stream.receiveCommands())
 	}
 
 	close(source)
 	var commands []*relay.Envelope
 	for len(commands) == 0 {
-		commands = (<-stream.fromLeader).Envelopes
+		commands = stream.receiveCommands()
 	}
 	require.EqualValues(t, 7, commands[0].Session)
 	require.NotNil(t, commands[0].GetStoreCommand().GetAdmit())

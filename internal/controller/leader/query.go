@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -45,7 +46,7 @@ func runQueryAfterWarmup[T any](ctx context.Context, l *Leader, options callOpti
 	}
 }
 
-// runQuery starts a query and answers once it is ready and everything that it saw is committed.
+// runQuery starts a query and answers once it is ready and everything that it saw is committed and witnessed.
 func runQuery[T any](ctx context.Context, l *Leader, options callOptions, start func(*core.Core) (core.Query[T], error)) (result T, err error) {
 	var none T
 	var timedOut <-chan time.Time
@@ -54,7 +55,7 @@ func runQuery[T any](ctx context.Context, l *Leader, options callOptions, start 
 	}
 	var query core.Query[T]
 	var hasTimedOut, isWatching bool
-	changed, committed := make(chan struct{}, 1), make(chan struct{})
+	changed, committed := make(chan struct{}, 1), make(chan error, 1)
 	poll := func() {
 		isReady := err != nil
 		if !isReady {
@@ -70,8 +71,7 @@ func runQuery[T any](ctx context.Context, l *Leader, options callOptions, start 
 		if options.skipsCommit {
 			close(committed)
 		} else {
-			sink{l}.Write(nil) // A deposed leader, whose records may be old, cannot commit this.
-			l.runWhenCommitted(func() { close(committed) })
+			l.queueAnswer(isReadCall(ctx), committed)
 		}
 		changed, timedOut = nil, nil
 	}
@@ -88,8 +88,8 @@ func runQuery[T any](ctx context.Context, l *Leader, options callOptions, start 
 	})
 	for {
 		select {
-		case <-committed:
-			if err != nil {
+		case releaseErr := <-committed:
+			if err = cmp.Or(releaseErr, err); err != nil {
 				return none, err
 			}
 			if query.AddArchived != nil {
@@ -129,22 +129,30 @@ func (l *Leader) removeWatcher(topics []core.Topic, watcher chan struct{}) {
 // getClusterStatus needs the mutex.
 func (l *Leader) getClusterStatus() *apiv1.ClusterStatus {
 	result := l.core.GetClusterStatus()
+	l.addLeaderStatus(result)
+	return result
+}
+
+func (l *Leader) addLeaderStatus(result *apiv1.ClusterStatus) {
+	result.Reconciliation = l.tracker.Describe()
 	result.Leader, result.Term, result.RefusesUnknownFields = l.name, l.term.Number, true
 	result.ApiCallCount, result.HostMessageCount = l.apiCallCount.Load(), l.hostMessageCount
 	result.EtcdCallCount, result.EtcdWriteCount = l.etcdCallCount, l.etcdWriteCount
 	for _, controller := range result.Controllers {
 		controller.IsLeader = controller.Name == l.name
-		for link := range l.links {
+		for link := range l.trackedLinks {
 			if link.controller == controller.Name {
 				controller.IsConnected = true
 				controller.NodeCount += uint32(len(link.nodes))
 			}
 		}
 	}
-	return result
 }
 
 // Inspect runs read with exclusive access to the core, whose latest writes may be uncommitted.
+// It does nothing until the core is loaded.
 func (l *Leader) Inspect(read func(*core.Core, *apiv1.ClusterStatus)) {
-	l.update(func() { read(l.core, l.getClusterStatus()) })
+	if l.isLoaded() {
+		l.update(func() { read(l.core, l.getClusterStatus()) })
+	}
 }

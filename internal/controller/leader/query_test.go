@@ -28,7 +28,7 @@ func (c *hookedContext) Done() <-chan struct{} {
 }
 
 func TestCallWaitsForAWarmupThatRestartsBeforeIt(t *testing.T) {
-	l := New("controller", nil)
+	l := &Leader{writeQueued: make(chan struct{}, 1), watchers: map[core.Topic]map[chan struct{}]struct{}{}}
 	var err error
 	l.core, err = core.New(core.Config{Sink: sink{l}, Term: 1, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, nil, time.Now())
 	require.NoError(t, err)

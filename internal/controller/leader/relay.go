@@ -8,8 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/relay"
+	"drainless/internal/controller/witness"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 )
 
@@ -29,8 +34,11 @@ type gatewayLink struct {
 	// process is set by its first batch.
 	process  process
 	isBehind bool
-	// areRecordsConfirmed is what the gateway was last told.
-	areRecordsConfirmed bool
+	// firstBatch describes the gateway. witnessedPosition is what it was last told.
+	firstBatch        *relay.Batch
+	witnessedPosition *nodepb.LogPosition
+	// reports is keyed like nodes, and is nil once the link has ended.
+	reports map[uint64]witness.Session
 	// nodes is keyed by the gateway's session number, and is nil once the link has ended.
 	nodes map[uint64]*node
 }
@@ -89,10 +97,21 @@ func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer
 		case <-ctx.Done():
 		}
 	}()
-	link := &gatewayLink{controller: name, queue: make(chan *relay.Envelope, maxQueuedEnvelopes), cancel: cancel, nodes: map[uint64]*node{}}
-	err := relay.Exchange(ctx, stream, link.queue, func(batch *relay.Batch) {
-		l.updateOnceLoaded(func() { l.applyBatch(link, batch) })
+	link := &gatewayLink{
+		controller: name, queue: make(chan *relay.Envelope, maxQueuedEnvelopes), cancel: cancel, nodes: map[uint64]*node{}, reports: map[uint64]witness.Session{},
+	}
+	err := relay.Exchange(ctx, stream, link.queue, func(batch *relay.Batch) { l.receiveBatch(link, batch) })
+	slog.Info("the link of a gateway has ended", "controller", name, "error", err)
+	var isOpen bool
+	l.updateTracker(func() {
+		l.untrackLink(link)
+		if isOpen = l.tracker.IsOpen(); !isOpen {
+			link.nodes = nil
+		}
 	})
+	if !isOpen {
+		return err
+	}
 	l.updateOnceLoaded(func() {
 		for _, gatewaySession := range slices.Sorted(maps.Keys(link.nodes)) {
 			l.endSession(link.nodes[gatewaySession])
@@ -105,8 +124,26 @@ func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer
 			l.core.StartWarmup()
 		}
 	})
-	slog.Info("the link of a gateway has ended", "controller", name, "error", err)
 	return err
+}
+
+// receiveBatch gives the core nothing while the records are closed.
+func (l *Leader) receiveBatch(link *gatewayLink, batch *relay.Batch) {
+	if link.firstBatch == nil {
+		link.firstBatch = batch
+	}
+	if term := link.firstBatch.Term; term != 0 && term != l.term.Number {
+		link.cancel(status.Errorf(codes.Unavailable, "the link is for term %d, and this is term %d", term, l.term.Number))
+		return
+	}
+	var isOpen bool
+	l.updateTracker(func() {
+		l.applyPositions(link, batch)
+		isOpen = l.tracker.IsOpen()
+	})
+	if isOpen {
+		l.updateOnceLoaded(func() { l.applyBatch(link, batch) })
+	}
 }
 
 func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
@@ -114,7 +151,7 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 		if link.nodes == nil {
 			return
 		}
-		if err := l.registerLink(link, batch); err != nil {
+		if err := l.registerLink(link, link.firstBatch); err != nil {
 			link.nodes = nil
 			link.cancel(err)
 			return
@@ -136,8 +173,6 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 			if envelope.GetGatewayHealth().HasDeferredHellos {
 				l.core.NoteDeferredHellos()
 			}
-		case envelope.GetPositionRefusal() != nil:
-			l.applyPositionRefusal(envelope.Node, envelope.GetPositionRefusal())
 		case sender == nil:
 		case envelope.Body == nil:
 			l.endSession(sender)

@@ -4,19 +4,12 @@ package leader
 
 import (
 	"context"
-	"errors"
-	"strings"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/etcd"
-	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -26,8 +19,8 @@ type Service struct {
 	apiv1.UnimplementedOperatorServiceServer
 	Name     string
 	Election *etcd.Election
-	// Current is nil while this controller is not the leader.
-	Current atomic.Pointer[Leader]
+	// Elected is nil while this controller is not the leader. Its records may be closed, and its core not loaded.
+	Elected atomic.Pointer[Leader]
 }
 
 // serveQuery answers a call that the core may need time for.
@@ -51,50 +44,6 @@ func serveCall[Request, Response any](ctx context.Context, s *Service, request R
 	})
 }
 
-func (s *Service) admitCall(ctx context.Context) (*Leader, error) {
-	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
-		return nil, err
-	}
-	l := s.Current.Load()
-	if l == nil {
-		return nil, errNotLeader
-	}
-	// The operator must be able to read rolled-back records, to choose between them and a backup.
-	if refusal := l.recordsRefusal.Load(); refusal != nil && (!refusal.IsRolledBack || !isReadCall(ctx)) {
-		return nil, status.Error(codes.Unavailable, refusal.Cause)
-	}
-	if !l.areRecordsConfirmed.Load() && time.Now().Before(l.StoreReportDeadline) {
-		return nil, status.Error(codes.Unavailable, "the records are empty, and a store node may yet report that it has followed others")
-	}
-	l.apiCallCount.Add(1)
-	return l, nil
-}
-
-func isReadCall(ctx context.Context) bool {
-	method, _ := grpc.Method(ctx)
-	return strings.Contains(method, "/Get") || strings.Contains(method, "/List")
-}
-
-// CheckRecords fails while this controller leads, and the store nodes show that its records lack writes.
-func (s *Service) CheckRecords() error {
-	if l := s.Current.Load(); l != nil {
-		if refusal := l.recordsRefusal.Load(); refusal != nil {
-			return errors.New(refusal.Cause)
-		}
-	}
-	return nil
-}
-
-// WaitAndCheckRecords is CheckRecords once the store nodes have had the time to disprove empty records.
-func (s *Service) WaitAndCheckRecords(ctx context.Context) error {
-	if l := s.Current.Load(); l != nil && !l.areRecordsConfirmed.Load() && time.Now().Before(l.StoreReportDeadline) {
-		if err := clock.Sleep(ctx, time.Until(l.StoreReportDeadline)); err != nil {
-			return err
-		}
-	}
-	return s.CheckRecords()
-}
-
 // GetLeader implements apiv1.OperatorServiceServer, as do the methods below.
 func (s *Service) GetLeader(ctx context.Context, _ *apiv1.GetLeaderRequest) (*apiv1.GetLeaderResponse, error) {
 	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
@@ -105,16 +54,6 @@ func (s *Service) GetLeader(ctx context.Context, _ *apiv1.GetLeaderRequest) (*ap
 		return &apiv1.GetLeaderResponse{Problem: s.Election.GetProblem()}, nil
 	}
 	return &apiv1.GetLeaderResponse{Name: leadership.Name, Address: leadership.Address, Term: leadership.Term, IsSelf: leadership.Name == s.Name}, nil
-}
-
-func (s *Service) GetClusterStatus(ctx context.Context, _ *apiv1.GetClusterStatusRequest) (*apiv1.ClusterStatus, error) {
-	l, err := s.admitCall(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return runQuery(ctx, l, callOptions{}, func(*core.Core) (core.Query[*apiv1.ClusterStatus], error) {
-		return core.NewReadyQuery(l.getClusterStatus()), nil
-	})
 }
 
 func (s *Service) CreateDisk(ctx context.Context, request *apiv1.CreateDiskRequest) (*apiv1.Disk, error) {

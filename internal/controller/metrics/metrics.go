@@ -24,8 +24,12 @@ func NewCollector(getLeader func() *leader.Leader, attempts *AttemptObserver) pr
 				status, drains = currentStatus, c.ListOpenDrains()
 				waves, _ = c.ListWaves(&apiv1.ListWavesRequest{})
 			})
-			writeInventory(gauges, status)
-			writeWaves(gauges, drains, waves.GetWaves())
+			gauges.Write("records_open", "1 if the leader's records are open, and a witness saves their position.",
+				telemetry.ConvertBool(current.GetRecordsState() == apiv1.RecordsState_RECORDS_STATE_OPEN))
+			if status != nil {
+				writeInventory(gauges, status)
+				writeWaves(gauges, drains, waves.GetWaves())
+			}
 		}
 		attempts.collect(gauges)
 	})

@@ -133,8 +133,6 @@ type Envelope struct {
 	// With a Hello: the node's certificate, as in pki.CertificateID.
 	CertificateSerialNumber  string `protobuf:"bytes,100,opt,name=certificate_serial_number,json=certificateSerialNumber,proto3" json:"certificate_serial_number,omitempty"`
 	CertificateNotBeforeUnix int64  `protobuf:"varint,101,opt,name=certificate_not_before_unix,json=certificateNotBeforeUnix,proto3" json:"certificate_not_before_unix,omitempty"`
-	// With a Hello: the node has a position in the leader's records.
-	HasPosition bool `protobuf:"varint,12,opt,name=has_position,json=hasPosition,proto3" json:"has_position,omitempty"`
 	// Without a body: the cause for which the leader refuses the node.
 	Refusal string `protobuf:"bytes,15,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Absent when the stream has ended, or must end.
@@ -146,8 +144,6 @@ type Envelope struct {
 	//	*Envelope_StoreMessage
 	//	*Envelope_StoreCommand
 	//	*Envelope_GatewayHealth
-	//	*Envelope_PositionRefusal
-	//	*Envelope_AreRecordsConfirmed
 	//	*Envelope_PositionReport
 	//	*Envelope_WitnessedPosition
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -227,13 +223,6 @@ func (x *Envelope) GetCertificateNotBeforeUnix() int64 {
 	return 0
 }
 
-func (x *Envelope) GetHasPosition() bool {
-	if x != nil {
-		return x.HasPosition
-	}
-	return false
-}
-
 func (x *Envelope) GetRefusal() string {
 	if x != nil {
 		return x.Refusal
@@ -293,24 +282,6 @@ func (x *Envelope) GetGatewayHealth() *GatewayHealth {
 	return nil
 }
 
-func (x *Envelope) GetPositionRefusal() *PositionRefusal {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_PositionRefusal); ok {
-			return x.PositionRefusal
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetAreRecordsConfirmed() bool {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_AreRecordsConfirmed); ok {
-			return x.AreRecordsConfirmed
-		}
-	}
-	return false
-}
-
 func (x *Envelope) GetPositionReport() *PositionReport {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_PositionReport); ok {
@@ -354,16 +325,6 @@ type Envelope_GatewayHealth struct {
 	GatewayHealth *GatewayHealth `protobuf:"bytes,9,opt,name=gateway_health,json=gatewayHealth,proto3,oneof"`
 }
 
-type Envelope_PositionRefusal struct {
-	// Has node, and no session.
-	PositionRefusal *PositionRefusal `protobuf:"bytes,10,opt,name=position_refusal,json=positionRefusal,proto3,oneof"`
-}
-
-type Envelope_AreRecordsConfirmed struct {
-	// From the leader, when it changes: whether nodes may be told their position. A link starts with false.
-	AreRecordsConfirmed bool `protobuf:"varint,11,opt,name=are_records_confirmed,json=areRecordsConfirmed,proto3,oneof"`
-}
-
 type Envelope_PositionReport struct {
 	// Has node. It precedes the Hello.
 	PositionReport *PositionReport `protobuf:"bytes,13,opt,name=position_report,json=positionReport,proto3,oneof"`
@@ -384,78 +345,12 @@ func (*Envelope_StoreCommand) isEnvelope_Body() {}
 
 func (*Envelope_GatewayHealth) isEnvelope_Body() {}
 
-func (*Envelope_PositionRefusal) isEnvelope_Body() {}
-
-func (*Envelope_AreRecordsConfirmed) isEnvelope_Body() {}
-
 func (*Envelope_PositionReport) isEnvelope_Body() {}
 
 func (*Envelope_WitnessedPosition) isEnvelope_Body() {}
 
-// PositionRefusal reports a node that has seen writes which the leader's records lack.
-type PositionRefusal struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	IsStore bool                   `protobuf:"varint,1,opt,name=is_store,json=isStore,proto3" json:"is_store,omitempty"`
-	// The node has followed a later state of the same records.
-	IsRolledBack  bool   `protobuf:"varint,2,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	Cause         string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PositionRefusal) Reset() {
-	*x = PositionRefusal{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PositionRefusal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PositionRefusal) ProtoMessage() {}
-
-func (x *PositionRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PositionRefusal.ProtoReflect.Descriptor instead.
-func (*PositionRefusal) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *PositionRefusal) GetIsStore() bool {
-	if x != nil {
-		return x.IsStore
-	}
-	return false
-}
-
-func (x *PositionRefusal) GetIsRolledBack() bool {
-	if x != nil {
-		return x.IsRolledBack
-	}
-	return false
-}
-
-func (x *PositionRefusal) GetCause() string {
-	if x != nil {
-		return x.Cause
-	}
-	return ""
-}
-
 // PositionReport is what a node remembers of the records. A gateway sends one for each store
-// node, and for each host that it refuses.
+// node, and for each host that may disprove the records.
 type PositionReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	IsStore  bool                   `protobuf:"varint,1,opt,name=is_store,json=isStore,proto3" json:"is_store,omitempty"`
@@ -474,7 +369,7 @@ type PositionReport struct {
 
 func (x *PositionReport) Reset() {
 	*x = PositionReport{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +381,7 @@ func (x *PositionReport) String() string {
 func (*PositionReport) ProtoMessage() {}
 
 func (x *PositionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +394,7 @@ func (x *PositionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionReport.ProtoReflect.Descriptor instead.
 func (*PositionReport) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PositionReport) GetIsStore() bool {
@@ -564,7 +459,7 @@ type GatewayHealth struct {
 
 func (x *GatewayHealth) Reset() {
 	*x = GatewayHealth{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +471,7 @@ func (x *GatewayHealth) String() string {
 func (*GatewayHealth) ProtoMessage() {}
 
 func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +484,7 @@ func (x *GatewayHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayHealth.ProtoReflect.Descriptor instead.
 func (*GatewayHealth) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GatewayHealth) GetIsBehind() bool {
@@ -614,7 +509,7 @@ type ReplaceMemberRequest struct {
 
 func (x *ReplaceMemberRequest) Reset() {
 	*x = ReplaceMemberRequest{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +521,7 @@ func (x *ReplaceMemberRequest) String() string {
 func (*ReplaceMemberRequest) ProtoMessage() {}
 
 func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +534,7 @@ func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{4}
 }
 
 type ReplaceMemberResponse struct {
@@ -650,7 +545,7 @@ type ReplaceMemberResponse struct {
 
 func (x *ReplaceMemberResponse) Reset() {
 	*x = ReplaceMemberResponse{}
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[6]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +557,7 @@ func (x *ReplaceMemberResponse) String() string {
 func (*ReplaceMemberResponse) ProtoMessage() {}
 
 func (x *ReplaceMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_relay_relay_proto_msgTypes[6]
+	mi := &file_internal_controller_relay_relay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +570,7 @@ func (x *ReplaceMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_relay_relay_proto_rawDescGZIP(), []int{5}
 }
 
 var File_internal_controller_relay_relay_proto protoreflect.FileDescriptor
@@ -691,31 +586,24 @@ const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12F\n" +
-	"\x11followed_position\x18\x10 \x01(\v2\x19.drainless.v1.LogPositionR\x10followedPosition\"\xa6\a\n" +
+	"\x11followed_position\x18\x10 \x01(\v2\x19.drainless.v1.LogPositionR\x10followedPosition\"\x81\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12!\n" +
 	"\fhello_number\x18\b \x01(\x04R\vhelloNumber\x12:\n" +
 	"\x19certificate_serial_number\x18d \x01(\tR\x17certificateSerialNumber\x12=\n" +
-	"\x1bcertificate_not_before_unix\x18e \x01(\x03R\x18certificateNotBeforeUnix\x12!\n" +
-	"\fhas_position\x18\f \x01(\bR\vhasPosition\x12\x18\n" +
+	"\x1bcertificate_not_before_unix\x18e \x01(\x03R\x18certificateNotBeforeUnix\x12\x18\n" +
 	"\arefusal\x18\x0f \x01(\tR\arefusal\x12>\n" +
 	"\fhost_message\x18\x04 \x01(\v2\x19.drainless.v1.HostMessageH\x00R\vhostMessage\x12>\n" +
 	"\fhost_command\x18\x05 \x01(\v2\x19.drainless.v1.HostCommandH\x00R\vhostCommand\x12A\n" +
 	"\rstore_message\x18\x06 \x01(\v2\x1a.drainless.v1.StoreMessageH\x00R\fstoreMessage\x12A\n" +
 	"\rstore_command\x18\a \x01(\v2\x1a.drainless.v1.StoreCommandH\x00R\fstoreCommand\x12J\n" +
-	"\x0egateway_health\x18\t \x01(\v2!.drainless.relay.v1.GatewayHealthH\x00R\rgatewayHealth\x12P\n" +
-	"\x10position_refusal\x18\n" +
-	" \x01(\v2#.drainless.relay.v1.PositionRefusalH\x00R\x0fpositionRefusal\x124\n" +
-	"\x15are_records_confirmed\x18\v \x01(\bH\x00R\x13areRecordsConfirmed\x12M\n" +
+	"\x0egateway_health\x18\t \x01(\v2!.drainless.relay.v1.GatewayHealthH\x00R\rgatewayHealth\x12M\n" +
 	"\x0fposition_report\x18\r \x01(\v2\".drainless.relay.v1.PositionReportH\x00R\x0epositionReport\x12J\n" +
 	"\x12witnessed_position\x18\x0e \x01(\v2\x19.drainless.v1.LogPositionH\x00R\x11witnessedPositionB\x06\n" +
-	"\x04body\"h\n" +
-	"\x0fPositionRefusal\x12\x19\n" +
-	"\bis_store\x18\x01 \x01(\bR\aisStore\x12$\n" +
-	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\x86\x02\n" +
+	"\x04bodyJ\x04\b\n" +
+	"\x10\r\"\x86\x02\n" +
 	"\x0ePositionReport\x12\x19\n" +
 	"\bis_store\x18\x01 \x01(\bR\aisStore\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.drainless.v1.LogPositionR\bposition\x12\x19\n" +
@@ -747,44 +635,42 @@ func file_internal_controller_relay_relay_proto_rawDescGZIP() []byte {
 	return file_internal_controller_relay_relay_proto_rawDescData
 }
 
-var file_internal_controller_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_controller_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_controller_relay_relay_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: drainless.relay.v1.Batch
 	(*Envelope)(nil),              // 1: drainless.relay.v1.Envelope
-	(*PositionRefusal)(nil),       // 2: drainless.relay.v1.PositionRefusal
-	(*PositionReport)(nil),        // 3: drainless.relay.v1.PositionReport
-	(*GatewayHealth)(nil),         // 4: drainless.relay.v1.GatewayHealth
-	(*ReplaceMemberRequest)(nil),  // 5: drainless.relay.v1.ReplaceMemberRequest
-	(*ReplaceMemberResponse)(nil), // 6: drainless.relay.v1.ReplaceMemberResponse
-	(*nodepb.Origin)(nil),         // 7: drainless.v1.Origin
-	(*nodepb.LogPosition)(nil),    // 8: drainless.v1.LogPosition
-	(*nodepb.HostMessage)(nil),    // 9: drainless.v1.HostMessage
-	(*nodepb.HostCommand)(nil),    // 10: drainless.v1.HostCommand
-	(*nodepb.StoreMessage)(nil),   // 11: drainless.v1.StoreMessage
-	(*nodepb.StoreCommand)(nil),   // 12: drainless.v1.StoreCommand
+	(*PositionReport)(nil),        // 2: drainless.relay.v1.PositionReport
+	(*GatewayHealth)(nil),         // 3: drainless.relay.v1.GatewayHealth
+	(*ReplaceMemberRequest)(nil),  // 4: drainless.relay.v1.ReplaceMemberRequest
+	(*ReplaceMemberResponse)(nil), // 5: drainless.relay.v1.ReplaceMemberResponse
+	(*nodepb.Origin)(nil),         // 6: drainless.v1.Origin
+	(*nodepb.LogPosition)(nil),    // 7: drainless.v1.LogPosition
+	(*nodepb.HostMessage)(nil),    // 8: drainless.v1.HostMessage
+	(*nodepb.HostCommand)(nil),    // 9: drainless.v1.HostCommand
+	(*nodepb.StoreMessage)(nil),   // 10: drainless.v1.StoreMessage
+	(*nodepb.StoreCommand)(nil),   // 11: drainless.v1.StoreCommand
 }
 var file_internal_controller_relay_relay_proto_depIdxs = []int32{
 	1,  // 0: drainless.relay.v1.Batch.envelopes:type_name -> drainless.relay.v1.Envelope
-	7,  // 1: drainless.relay.v1.Batch.origin:type_name -> drainless.v1.Origin
-	8,  // 2: drainless.relay.v1.Batch.followed_position:type_name -> drainless.v1.LogPosition
-	9,  // 3: drainless.relay.v1.Envelope.host_message:type_name -> drainless.v1.HostMessage
-	10, // 4: drainless.relay.v1.Envelope.host_command:type_name -> drainless.v1.HostCommand
-	11, // 5: drainless.relay.v1.Envelope.store_message:type_name -> drainless.v1.StoreMessage
-	12, // 6: drainless.relay.v1.Envelope.store_command:type_name -> drainless.v1.StoreCommand
-	4,  // 7: drainless.relay.v1.Envelope.gateway_health:type_name -> drainless.relay.v1.GatewayHealth
-	2,  // 8: drainless.relay.v1.Envelope.position_refusal:type_name -> drainless.relay.v1.PositionRefusal
-	3,  // 9: drainless.relay.v1.Envelope.position_report:type_name -> drainless.relay.v1.PositionReport
-	8,  // 10: drainless.relay.v1.Envelope.witnessed_position:type_name -> drainless.v1.LogPosition
-	8,  // 11: drainless.relay.v1.PositionReport.position:type_name -> drainless.v1.LogPosition
-	0,  // 12: drainless.relay.v1.RelayService.Relay:input_type -> drainless.relay.v1.Batch
-	5,  // 13: drainless.relay.v1.RelayService.ReplaceMember:input_type -> drainless.relay.v1.ReplaceMemberRequest
-	0,  // 14: drainless.relay.v1.RelayService.Relay:output_type -> drainless.relay.v1.Batch
-	6,  // 15: drainless.relay.v1.RelayService.ReplaceMember:output_type -> drainless.relay.v1.ReplaceMemberResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 1: drainless.relay.v1.Batch.origin:type_name -> drainless.v1.Origin
+	7,  // 2: drainless.relay.v1.Batch.followed_position:type_name -> drainless.v1.LogPosition
+	8,  // 3: drainless.relay.v1.Envelope.host_message:type_name -> drainless.v1.HostMessage
+	9,  // 4: drainless.relay.v1.Envelope.host_command:type_name -> drainless.v1.HostCommand
+	10, // 5: drainless.relay.v1.Envelope.store_message:type_name -> drainless.v1.StoreMessage
+	11, // 6: drainless.relay.v1.Envelope.store_command:type_name -> drainless.v1.StoreCommand
+	3,  // 7: drainless.relay.v1.Envelope.gateway_health:type_name -> drainless.relay.v1.GatewayHealth
+	2,  // 8: drainless.relay.v1.Envelope.position_report:type_name -> drainless.relay.v1.PositionReport
+	7,  // 9: drainless.relay.v1.Envelope.witnessed_position:type_name -> drainless.v1.LogPosition
+	7,  // 10: drainless.relay.v1.PositionReport.position:type_name -> drainless.v1.LogPosition
+	0,  // 11: drainless.relay.v1.RelayService.Relay:input_type -> drainless.relay.v1.Batch
+	4,  // 12: drainless.relay.v1.RelayService.ReplaceMember:input_type -> drainless.relay.v1.ReplaceMemberRequest
+	0,  // 13: drainless.relay.v1.RelayService.Relay:output_type -> drainless.relay.v1.Batch
+	5,  // 14: drainless.relay.v1.RelayService.ReplaceMember:output_type -> drainless.relay.v1.ReplaceMemberResponse
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_relay_relay_proto_init() }
@@ -798,8 +684,6 @@ func file_internal_controller_relay_relay_proto_init() {
 		(*Envelope_StoreMessage)(nil),
 		(*Envelope_StoreCommand)(nil),
 		(*Envelope_GatewayHealth)(nil),
-		(*Envelope_PositionRefusal)(nil),
-		(*Envelope_AreRecordsConfirmed)(nil),
 		(*Envelope_PositionReport)(nil),
 		(*Envelope_WitnessedPosition)(nil),
 	}
@@ -809,7 +693,7 @@ func file_internal_controller_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_relay_relay_proto_rawDesc), len(file_internal_controller_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

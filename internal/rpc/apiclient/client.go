@@ -58,6 +58,8 @@ type Client struct {
 	// wakeups has one channel for each prober.
 	wakeups    []chan struct{}
 	probeError error
+	// reachedTime is when a controller that was reached last set probeError.
+	reachedTime time.Time
 	// probeConnections is keyed by address. Whoever removes a connection owns it.
 	probeConnections map[string]*grpc.ClientConn
 	hasFoundLeader   bool
@@ -148,7 +150,9 @@ func (c invoker) Invoke(ctx context.Context, method string, request, response an
 		}
 		c.mutex.Lock()
 		c.dropLeader(current)
-		c.probeError = err
+		if c.probeError = err; server.Addr != nil {
+			c.reachedTime = time.Now()
+		}
 		if server.Addr != nil && current.lastSeen.Sub(callStart) > probeInterval {
 			// The leader was serving this call; the timeout starts at its failure.
 			deadline = current.lastSeen.Add(c.LeaderTimeout)
@@ -239,17 +243,18 @@ func (c *Client) runProber(address string, wakeup <-chan struct{}) {
 			continue
 		}
 		var response *apiv1.GetLeaderResponse
+		var server peer.Peer
 		connection, err := c.openProbeConnection(address)
 		if err == nil {
 			ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
-			response, err = apiv1.NewOperatorServiceClient(connection).GetLeader(ctx, &apiv1.GetLeaderRequest{})
+			response, err = apiv1.NewOperatorServiceClient(connection).GetLeader(ctx, &apiv1.GetLeaderRequest{}, grpc.Peer(&server))
 			cancel()
 			if err != nil {
 				// A new connection dials at once, whatever gRPC's backoff would be.
 				c.closeProbeConnection(address)
 			}
 		}
-		if !c.applyProbe(address, response, err) {
+		if !c.applyProbe(address, server.Addr != nil, response, err) {
 			delay = retryInterval
 		}
 	}
@@ -287,7 +292,7 @@ func (c *Client) connectToLeader(address string) (*grpc.ClientConn, error) {
 }
 
 // applyProbe records one controller's answer, and reports whether a leader is known.
-func (c *Client) applyProbe(address string, response *apiv1.GetLeaderResponse, err error) bool {
+func (c *Client) applyProbe(address string, wasReached bool, response *apiv1.GetLeaderResponse, err error) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err == nil && response.Name == "" {
@@ -298,7 +303,12 @@ func (c *Client) applyProbe(address string, response *apiv1.GetLeaderResponse, e
 	}
 	switch {
 	case err != nil:
-		c.probeError = err
+		// A controller that answers knows the cause, so its error outranks another's failed connection.
+		if wasReached {
+			c.probeError, c.reachedTime = err, time.Now()
+		} else if time.Since(c.reachedTime) > probeTimeout {
+			c.probeError = err
+		}
 		if c.leader != nil && time.Since(c.leader.lastSeen) > c.LeaderTimeout {
 			c.dropLeader(c.leader)
 		}

@@ -3,8 +3,9 @@
 //
 // Any controller accepts any node, and relays its messages to the leader, so a
 // node picks a controller at random and changes only when its stream fails. A
-// controller answers each heartbeat with a command that has at most its log's position.
+// controller answers each heartbeat with a command that has at most its records' position.
 // This package drops those, and uses their absence to detect a frozen or unreachable controller.
+// It also saves that position when the leader asks a store node to witness it.
 package nodelink
 
 import (
@@ -107,12 +108,11 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	}
 	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
 	backoff, connectTimeout := minBackoff, SilenceTimeout
-	isFailureLogged, state := false, &linkState{}
+	isFailureLogged, state := false, &linkState{positions: openPositionFile(config.PositionPath, logger)}
 	if config.PositionPath != "" {
-		state.positions.NotePosition(ReadPosition(config.PositionPath))
 		var saver sync.WaitGroup
 		defer saver.Wait()
-		saver.Go(func() { state.positions.savePositions(ctx, config.PositionPath, logger) })
+		saver.Go(func() { state.positions.savePositions(ctx) })
 	}
 	loggedCause, refusalLog := "", &rate.Sometimes{Interval: time.Minute}
 	// A new order for each round could try a silent controller twice in a row.
@@ -151,7 +151,7 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 
 // linkState is what a node keeps from one stream to the next.
 type linkState struct {
-	positions PositionTracker
+	positions *positionFile
 
 	stampMutex sync.Mutex
 	lastStamp  int64
@@ -176,7 +176,7 @@ func runConnection[Message, Command any](ctx context.Context, config Config, add
 		return false, cmp.Or(context.Cause(ctx), err)
 	}
 	watchdog.Stop()
-	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, cancel: cancel, state: state}
+	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, ctx: ctx, cancel: cancel, state: state}
 	config.Telemetry.SetReadinessCheck(func() error {
 		if ctx.Err() != nil || !stream.wasAnswered.Load() {
 			return errUnanswered
@@ -195,6 +195,7 @@ type monitoredStream[Message, Command any] struct {
 	inner       Stream[Message, Command]
 	sendMutex   sync.Mutex
 	watchdog    *time.Timer
+	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	wasAnswered atomic.Bool
 	state       *linkState
@@ -219,6 +220,9 @@ func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
 		s.wasAnswered.Store(true)
 		if position := any(command).(interface{ GetCommittedPosition() *nodepb.LogPosition }).GetCommittedPosition(); position != nil {
 			s.state.positions.FollowPosition(position)
+		} else if storeCommand, _ := any(command).(*nodepb.StoreCommand); storeCommand.GetPositionToSave() != nil {
+			s.state.positions.FollowPosition(storeCommand.PositionToSave)
+			go s.state.positions.answerSaveRequest(s.ctx, any(s).(StoreStream))
 		} else if proto.Size(any(command).(proto.Message)) > 0 {
 			return command, nil
 		}

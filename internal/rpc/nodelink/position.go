@@ -11,40 +11,25 @@ import (
 	"drainless/internal/rpc/nodepb"
 )
 
-// positionKey is the metadata key of the highest position that the node has been told.
-const positionKey = "drainless-position-bin"
+const (
+	// positionKey is the metadata key of the highest position that the node has been told.
+	positionKey = "drainless-position-bin"
+	// witnessKey is in the metadata of a node that answers StoreCommand.position_to_save.
+	witnessKey = "drainless-witness"
+)
 
-// PositionTracker keeps the highest position of the controllers' log. Nodes remember it,
-// so that a controller whose data directory was rolled back can learn that before it votes.
+// PositionTracker keeps the highest position of the controllers' records that a node has been told.
 type PositionTracker struct {
 	mutex   sync.Mutex
 	highest *nodepb.LogPosition
 }
 
-// CompareLogs orders two positions of one log.
-func CompareLogs(a, b *nodepb.LogPosition) int {
-	return cmp.Or(cmp.Compare(a.GetEntryTerm(), b.GetEntryTerm()), cmp.Compare(a.GetEntryIndex(), b.GetEntryIndex()))
-}
-
-func compareWrites(a, b *nodepb.LogPosition) int {
-	return cmp.Or(cmp.Compare(a.GetLeaderTerm(), b.GetLeaderTerm()), cmp.Compare(a.GetWriteCount(), b.GetWriteCount()))
-}
-
-// FollowPosition is NotePosition for a controller that has admitted the node, whose records replace any others.
+// FollowPosition keeps position, which may be nil, if it is the highest or is in other records.
 func (t *PositionTracker) FollowPosition(position *nodepb.LogPosition) {
 	t.mutex.Lock()
-	if id := position.GetRecordsId(); id != 0 && id != t.highest.GetRecordsId() {
-		t.highest = position
-	}
-	t.mutex.Unlock()
-	t.NotePosition(position)
-}
-
-// NotePosition keeps position, which may be nil, if it is the highest.
-func (t *PositionTracker) NotePosition(position *nodepb.LogPosition) {
-	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if cmp.Or(compareWrites(position, t.highest), CompareLogs(position, t.highest)) > 0 {
+	order := cmp.Or(cmp.Compare(position.GetLeaderTerm(), t.highest.GetLeaderTerm()), cmp.Compare(position.GetWriteCount(), t.highest.GetWriteCount()))
+	if id := position.GetRecordsId(); id != 0 && (id != t.highest.GetRecordsId() || order > 0) {
 		t.highest = position
 	}
 }
@@ -56,18 +41,23 @@ func (t *PositionTracker) GetPosition() *nodepb.LogPosition {
 	return t.highest
 }
 
-// NoteStream notes the position of the node whose stream a controller serves in ctx,
+// NoteStream follows the position of the node whose stream a controller serves in ctx,
 // and reports whether that node expects positions in the answers to its heartbeats.
 func (t *PositionTracker) NoteStream(ctx context.Context) bool {
 	values, position := metadata.ValueFromIncomingContext(ctx, positionKey), &nodepb.LogPosition{}
 	if len(values) == 0 || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal([]byte(values[0]), position) != nil {
 		return false
 	}
-	t.NotePosition(position)
+	t.FollowPosition(position)
 	return true
 }
 
+// CanWitness reports whether the store node whose stream a controller serves in ctx saves positions on request.
+func CanWitness(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, witnessKey)) > 0
+}
+
 func (t *PositionTracker) appendToContext(ctx context.Context) context.Context {
-	encoded, _ := proto.Marshal(t.GetPosition()) // It has only integers.
-	return metadata.AppendToOutgoingContext(ctx, positionKey, string(encoded))
+	encoded, _ := proto.Marshal(t.GetPosition()) // It has no string.
+	return metadata.AppendToOutgoingContext(ctx, positionKey, string(encoded), witnessKey, "1")
 }

@@ -7,11 +7,15 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/platform/atomicfile"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodepb"
 )
@@ -37,7 +41,7 @@ func ReadPosition(path string) *nodepb.LogPosition {
 }
 
 func writePosition(path string, position *nodepb.LogPosition) error {
-	encoded, _ := proto.Marshal(position) // It has only integers.
+	encoded, _ := proto.Marshal(position) // It has no string.
 	contents := make([]byte, positionFileBytes)
 	contents[crc32.Size] = byte(copy(contents[crc32.Size+1:], encoded))
 	binary.LittleEndian.PutUint32(contents, crc32.ChecksumIEEE(contents[crc32.Size:]))
@@ -46,22 +50,60 @@ func writePosition(path string, position *nodepb.LogPosition) error {
 		return err
 	}
 	_, err = file.Write(contents)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, unix.Fdatasync(int(file.Fd())), file.Close())
 }
 
-// savePositions writes the position to path whenever the records have changed, and last when ctx ends.
-func (t *PositionTracker) savePositions(ctx context.Context, path string, logger *slog.Logger) {
-	saved, warning := ReadPosition(path), rate.Sometimes{Interval: time.Minute}
-	for isRunning := true; isRunning; {
+// positionFile keeps a node's position across its restarts, unless path is empty.
+type positionFile struct {
+	PositionTracker
+	path    string
+	logger  *slog.Logger
+	warning rate.Sometimes
+
+	saveMutex sync.Mutex
+	// saved is nil until this process has made the file durable.
+	saved *nodepb.LogPosition
+}
+
+func openPositionFile(path string, logger *slog.Logger) *positionFile {
+	f := &positionFile{path: path, logger: logger, warning: rate.Sometimes{Interval: time.Minute}}
+	f.FollowPosition(ReadPosition(path))
+	return f
+}
+
+// savePosition returns the current position once it is durable, or nil.
+func (f *positionFile) savePosition() *nodepb.LogPosition {
+	f.saveMutex.Lock()
+	defer f.saveMutex.Unlock()
+	position := f.GetPosition()
+	if f.path == "" || position == f.saved {
+		return position
+	}
+	err := writePosition(f.path, position)
+	if err == nil && f.saved == nil {
+		err = atomicfile.SyncPath(filepath.Dir(f.path))
+	}
+	if err != nil {
+		f.warning.Do(func() { f.logger.Warn("cannot save the position of the controllers' records", "error", err) })
+		return nil
+	}
+	f.saved = position
+	return position
+}
+
+// savePositions saves the position whenever the records have changed, and last when ctx ends.
+func (f *positionFile) savePositions(ctx context.Context) {
+	for isRunning := true; isRunning; f.savePosition() {
 		isRunning = clock.Sleep(ctx, saveInterval) == nil
-		position := t.GetPosition()
-		if position.GetRecordsId() == saved.GetRecordsId() && compareWrites(position, saved) == 0 {
-			continue
-		}
-		if err := writePosition(path, position); err != nil {
-			warning.Do(func() { logger.Warn("cannot save the position of the controllers' records", "error", err) })
-		} else {
-			saved = position
+	}
+}
+
+// answerSaveRequest tries to save the position until the stream ends, and then tells the leader.
+func (f *positionFile) answerSaveRequest(ctx context.Context, stream StoreStream) {
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, saveInterval) {
+		if position := f.savePosition(); position != nil {
+			_ = stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_SavedPosition{SavedPosition: position}}) // Recv fails too.
+			return
 		}
 	}
 }

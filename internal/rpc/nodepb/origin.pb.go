@@ -116,9 +116,7 @@ func (x *Origin) GetPidNamespace() uint64 {
 
 // LogPosition is a state of the controllers' records.
 type LogPosition struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	EntryTerm  uint64                 `protobuf:"varint,2,opt,name=entry_term,json=entryTerm,proto3" json:"entry_term,omitempty"`
-	EntryIndex uint64                 `protobuf:"varint,3,opt,name=entry_index,json=entryIndex,proto3" json:"entry_index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// The term of the controllers' leader at that time. It orders the generations.
 	LeaderTerm uint64 `protobuf:"varint,1,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	// The generation of the records, or zero.
@@ -160,20 +158,6 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
 	return file_internal_rpc_nodepb_origin_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *LogPosition) GetEntryTerm() uint64 {
-	if x != nil {
-		return x.EntryTerm
-	}
-	return 0
-}
-
-func (x *LogPosition) GetEntryIndex() uint64 {
-	if x != nil {
-		return x.EntryIndex
-	}
-	return 0
 }
 
 func (x *LogPosition) GetLeaderTerm() uint64 {
@@ -223,12 +207,8 @@ const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\tR\tdirectory\x12!\n" +
 	"\fdirectory_id\x18\x04 \x01(\tR\vdirectoryId\x12$\n" +
 	"\x0ekernel_boot_id\x18\x05 \x01(\tR\fkernelBootId\x12#\n" +
-	"\rpid_namespace\x18\x06 \x01(\x04R\fpidNamespace\"\xe4\x01\n" +
-	"\vLogPosition\x12\x1d\n" +
-	"\n" +
-	"entry_term\x18\x02 \x01(\x04R\tentryTerm\x12\x1f\n" +
-	"\ventry_index\x18\x03 \x01(\x04R\n" +
-	"entryIndex\x12\x1f\n" +
+	"\rpid_namespace\x18\x06 \x01(\x04R\fpidNamespace\"\xb0\x01\n" +
+	"\vLogPosition\x12\x1f\n" +
 	"\vleader_term\x18\x01 \x01(\x04R\n" +
 	"leaderTerm\x12\x1d\n" +
 	"\n" +
@@ -236,7 +216,7 @@ const file_internal_rpc_nodepb_origin_proto_rawDesc = "" +
 	"\vwrite_count\x18\x05 \x01(\x04R\n" +
 	"writeCount\x12\x17\n" +
 	"\aterm_id\x18\x06 \x01(\x06R\x06termId\x12\x1b\n" +
-	"\tis_unused\x18\a \x01(\bR\bisUnusedB\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
+	"\tis_unused\x18\a \x01(\bR\bisUnusedJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04B\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
 var (
 	file_internal_rpc_nodepb_origin_proto_rawDescOnce sync.Once

@@ -5,6 +5,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +58,8 @@ type Cluster struct {
 	storeCPUs, otherCPUs unix.CPUSet
 	isStopped            atomic.Bool
 	stopOnce             func() error
+	confirmationCount    atomic.Int64
+	stopConfirming       context.CancelFunc
 }
 
 // Start starts the local nodes and returns without waiting for them; see
@@ -149,8 +152,15 @@ func (c *Cluster) createOperator() error {
 		return err
 	}
 	c.Transport = transport.New(credentials, nil)
-	c.Operator, err = apiclient.New(c.Transport, c.Plan.GetControllerAddresses())
-	return err
+	if c.Operator, err = apiclient.New(c.Transport, c.Plan.GetControllerAddresses()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	if c.stopConfirming = cancel; c.config.ConfirmsRecords {
+		client, _ := apiclient.New(c.Transport, c.Plan.GetControllerAddresses()) // The same call has just succeeded.
+		go c.confirmRecords(ctx, client)
+	}
+	return nil
 }
 
 func (c *Cluster) addNode(plan NodePlan) (err error) {
@@ -203,8 +213,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			if int(status.ConnectedHostCount) >= size.HostCount && int(status.ConnectedStoreCount) >= size.StoreCount {
 				return nil
 			}
-			progress = fmt.Sprintf("%d of %d hosts and %d of %d store nodes are connected",
-				status.ConnectedHostCount, size.HostCount, status.ConnectedStoreCount, size.StoreCount)
+			progress = cmp.Or(status.Reconciliation.GetCause(), fmt.Sprintf("%d of %d hosts and %d of %d store nodes are connected",
+				status.ConnectedHostCount, size.HostCount, status.ConnectedStoreCount, size.StoreCount))
 		}
 		for _, node := range c.Nodes {
 			node.mutex.Lock()
@@ -239,6 +249,7 @@ func (c *Cluster) shutDown() error {
 	}
 	group.Wait()
 	if c.Operator != nil {
+		c.stopConfirming()
 		c.Operator.Close()
 	}
 	err := removeClusterState(c.RuntimeDirectory, c.config.TemporaryDirectories)

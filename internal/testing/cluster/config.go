@@ -60,6 +60,8 @@ type Config struct {
 	// nodes and guests get the remaining ones.
 	StoreCPUs []int
 
+	// ConfirmsRecords acts as the operator who runs `cluster reconcile --confirm` when the leader waits for that.
+	ConfirmsRecords bool
 	// EnableFaults starts every node with --fault-listen.
 	EnableFaults bool
 	// Faults are the initial settings of every node. They need EnableFaults.

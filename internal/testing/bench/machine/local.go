@@ -140,6 +140,7 @@ func StartLocal(config Config, runID uint64) (_ *Local, err error) {
 	if err := local.addRealGuests(config, &clusterConfig); err != nil {
 		return nil, err
 	}
+	clusterConfig.ConfirmsRecords = clusterConfig.IsLocal == nil || clusterConfig.IsLocal(clusterConfig.Plan.Nodes[0])
 	if local.Cluster, err = cluster.Start(clusterConfig); err != nil {
 		return nil, err
 	}

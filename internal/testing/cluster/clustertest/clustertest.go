@@ -87,6 +87,7 @@ func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	if config.Size == (cluster.Size{}) {
 		config.Size = cluster.Size{HostCount: 2, StoreCount: 3, ControllerCount: 1}
 	}
+	config.ConfirmsRecords = true
 	started, err := cluster.Start(config)
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -1,0 +1,144 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+
+	"drainless/internal/platform/clock"
+)
+
+// A rolled-back member and one that lags are a quorum without the confirmed records, and Raft
+// would then overwrite the member that has them. So while etcd has no leader, a member starts only
+// if every other one answers, and only if it cannot be part of a quorum that lacks the longest log.
+
+// statePath is where a peer port serves its memberState.
+const statePath = "/drainless-state"
+
+// logEntry names an entry of etcd's log.
+type logEntry struct {
+	Term  uint64 `json:"entry_term,omitempty"`
+	Index uint64 `json:"entry_index,omitempty"`
+}
+
+// compareEntries orders nil first.
+func compareEntries(a, b *logEntry) int {
+	a, b = cmp.Or(a, &logEntry{}), cmp.Or(b, &logEntry{})
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+// memberState is what a member tells the others about its log.
+type memberState struct {
+	// LogEnd is nil for an empty member.
+	LogEnd    *logEntry
+	IsRunning bool
+	// HasLeader is set only if a quorum has just confirmed that leader.
+	HasLeader bool
+}
+
+func serveState(writer http.ResponseWriter, state memberState) {
+	_ = json.NewEncoder(writer).Encode(state) // The peer asks again.
+}
+
+// readLogEnd returns the last entry of a stopped member, or nil if it has no readable log.
+func readLogEnd(config MemberConfig) *logEntry {
+	directory := datadir.ToWALDir(getEtcdDirectory(config))
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
+	if err != nil || len(snapshots) == 0 {
+		return nil
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), directory, snapshot)
+	if err != nil {
+		return nil
+	}
+	defer log.Close()
+	if _, _, entries, err := log.ReadAll(); err == nil && len(entries) > 0 {
+		last := entries[len(entries)-1]
+		return &logEntry{Term: last.GetTerm(), Index: last.GetIndex()}
+	}
+	return &logEntry{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+}
+
+func fetchState(ctx context.Context, config MemberConfig, name, address string) (state memberState, err error) {
+	body, err := fetchPeerPath(ctx, config.Credentials, name, address, statePath)
+	if err == nil {
+		err = json.Unmarshal(body, &state)
+	}
+	return state, err
+}
+
+// fetchStates returns the states of the peers that answer. It stops at the first that has a leader.
+func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (states map[string]memberState, hasLeader bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	states = map[string]memberState{}
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for name, address := range listPeers(config, peerAddresses) {
+		requests.Go(func() {
+			if state, err := fetchState(ctx, config, name, address); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if states[name] = state; state.HasLeader {
+					hasLeader = true
+					cancel()
+				}
+			}
+		})
+	}
+	requests.Wait()
+	return states, hasLeader
+}
+
+// waitUntilVoteIsSafe returns once the member whose log ends at logEnd may start.
+func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *logEntry, wait *startWait) error {
+	ownName, names := config.Credentials.Identity().Name, slices.Sorted(maps.Keys(peerAddresses))
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, 4*retryDelay) {
+		states, hasLeader := fetchStates(ctx, config, peerAddresses)
+		states[ownName] = memberState{LogEnd: logEnd}
+		cause := checkVote(ownName, names, states)
+		if hasLeader || cause == nil {
+			return nil
+		}
+		if err := wait.reportCause(cause); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// checkVote returns why the member ownName may not start while etcd has no leader. names is sorted, and states has those that answer.
+func checkVote(ownName string, names []string, states map[string]memberState) error {
+	if absentNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { _, hasAnswered := states[name]; return hasAnswered }); len(absentNames) > 0 {
+		return fmt.Errorf("etcd has no leader, and a controller that does not answer may have later records; start %s, or restart this controller once with --accept-old-records",
+			strings.Join(absentNames, " and "))
+	}
+	longest := slices.MaxFunc(slices.Collect(maps.Values(states)), func(a, b memberState) int { return compareEntries(a.LogEnd, b.LogEnd) }).LogEnd
+	isBehind := func(entry *logEntry) bool { return compareEntries(entry, longest) < 0 }
+	if !isBehind(states[ownName].LogEnd) {
+		return nil
+	}
+	behindCount, hasRunningCandidate := 0, false
+	for name, state := range states {
+		hasRunningCandidate = hasRunningCandidate || state.IsRunning && !isBehind(state.LogEnd)
+		// An empty member does not vote until it has been replaced.
+		if state.LogEnd != nil && isBehind(state.LogEnd) && (state.IsRunning || name <= ownName) {
+			behindCount++
+		}
+	}
+	if behindCount > len(names)/2 || !hasRunningCandidate {
+		return fmt.Errorf("this controller lacks etcd's entry %d, and waits for a member that has it to start", longest.Index)
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package witness
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/record"
+)
+
+// refusalLifetime exceeds the time between two attempts of a refused node.
+const refusalLifetime = 10 * time.Second
+
+// getConfirmationCode returns "" if the records are open, and have lately refused no node.
+func (t *Tracker) getConfirmationCode() string {
+	if t.GetState() == apiv1.RecordsState_RECORDS_STATE_OPEN && t.now.Sub(t.refusalTime) >= refusalLifetime {
+		return ""
+	}
+	return fmt.Sprintf("%08x", getCurrentTerm(t.config.Lineage).Id>>32)
+}
+
+// Confirm starts a new generation from the records as they are. isApplied is false until
+// a later term, which has marked the records as restored, gets the same code.
+func (t *Tracker) Confirm(code string) (isApplied bool, err error) {
+	switch expected := t.getConfirmationCode(); {
+	case code == "":
+		return false, errors.New("the confirmation code is empty")
+	case code == t.config.Lineage.ConfirmationCode && (t.config.Lineage.IsNewGeneration || t.phase == phaseOpen):
+		return true, nil
+	case t.lineage.RecordsId != t.config.Lineage.RecordsId:
+		return false, nil
+	case expected == "":
+		return false, errors.New("the records are open and refuse no node, so there is nothing to confirm")
+	case code != expected:
+		return false, fmt.Errorf("the confirmation code %.20q is not the current one; run `drainless cluster reconcile` again", code)
+	}
+	witnesses, term := t.listPresentWitnesses(), getCurrentTerm(t.lineage)
+	t.editLineage()
+	t.lineage = &record.Lineage{
+		RecordsId: newID(t.config.Random), AcceptedTerm: max(term.Term+1, uint64(t.now.UnixMilli())), NeedsRestoreMarks: true, IsNewGeneration: true,
+		ConfirmationCode: code, Witnesses: witnesses, TermStarts: []*record.TermStart{{Term: term.Term, Id: term.Id}},
+	}
+	return false, nil
+}
+
+// listPresentWitnesses returns the witnesses of a new generation: those that are running, and
+// other store nodes in place of the rest. Records without witnesses get theirs once they are open.
+func (t *Tracker) listPresentWitnesses() (witnesses []*record.Witness) {
+	var present []*record.Witness
+	for _, s := range t.sessions.Values() {
+		if t.isResponsive(s) {
+			present = append(present, s.node)
+		}
+	}
+	for _, refused := range t.refusals {
+		if t.now.Sub(refused.time) < refusalLifetime {
+			present = append(present, refused.node)
+		}
+	}
+	countRecords := func(node *record.Witness) int {
+		return countFunc(t.lineage.Witnesses, func(w *record.Witness) bool { return getKey(w) == getKey(node) })
+	}
+	slices.SortStableFunc(present, func(a, b *record.Witness) int {
+		return cmp.Or(countRecords(b)-countRecords(a), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Incarnation, b.Incarnation))
+	})
+	for _, node := range present {
+		if len(witnesses) < len(t.lineage.Witnesses) && !sharesFailureDomain(witnesses, node) {
+			witnesses = append(witnesses, proto.CloneOf(node))
+		}
+	}
+	return witnesses
+}
