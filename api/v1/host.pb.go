@@ -61,7 +61,7 @@ type Host struct {
 	// From its last connection. An agent of the previous release reports neither.
 	KernelVersion string `protobuf:"bytes,22,opt,name=kernel_version,json=kernelVersion,proto3" json:"kernel_version,omitempty"`
 	AgentVersion  string `protobuf:"bytes,23,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
-	// Why a wave has left the host cordoned.
+	// Why a wave, or the lack of an approval, keeps the host cordoned.
 	MaintenanceReason string `protobuf:"bytes,30,opt,name=maintenance_reason,json=maintenanceReason,proto3" json:"maintenance_reason,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -691,7 +691,7 @@ func (x *ConfirmHostDownRequest) GetName() string {
 }
 
 // RemoveHostRequest takes a host that is confirmed down out of the inventory.
-// It joins again if it connects.
+// Its certificate is revoked. It joins again if it connects with a newer one.
 type RemoveHostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -780,6 +780,95 @@ func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
+// ApproveHostsRequest accepts the pool, failure domain and capacity that each host has last declared.
+type ApproveHostsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveHostsRequest) Reset() {
+	*x = ApproveHostsRequest{}
+	mi := &file_api_v1_host_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveHostsRequest) ProtoMessage() {}
+
+func (x *ApproveHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_host_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveHostsRequest.ProtoReflect.Descriptor instead.
+func (*ApproveHostsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_host_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ApproveHostsRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ApproveHostsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type ApproveHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveHostsResponse) Reset() {
+	*x = ApproveHostsResponse{}
+	mi := &file_api_v1_host_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveHostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveHostsResponse) ProtoMessage() {}
+
+func (x *ApproveHostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_host_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveHostsResponse.ProtoReflect.Descriptor instead.
+func (*ApproveHostsResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_host_proto_rawDescGZIP(), []int{12}
+}
+
 type WaitForSafeHostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -791,7 +880,7 @@ type WaitForSafeHostsRequest struct {
 
 func (x *WaitForSafeHostsRequest) Reset() {
 	*x = WaitForSafeHostsRequest{}
-	mi := &file_api_v1_host_proto_msgTypes[11]
+	mi := &file_api_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +892,7 @@ func (x *WaitForSafeHostsRequest) String() string {
 func (*WaitForSafeHostsRequest) ProtoMessage() {}
 
 func (x *WaitForSafeHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[11]
+	mi := &file_api_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +905,7 @@ func (x *WaitForSafeHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSafeHostsRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSafeHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WaitForSafeHostsRequest) GetNames() []string {
@@ -842,7 +931,7 @@ type WaitForSafeHostsResponse struct {
 
 func (x *WaitForSafeHostsResponse) Reset() {
 	*x = WaitForSafeHostsResponse{}
-	mi := &file_api_v1_host_proto_msgTypes[12]
+	mi := &file_api_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +943,7 @@ func (x *WaitForSafeHostsResponse) String() string {
 func (*WaitForSafeHostsResponse) ProtoMessage() {}
 
 func (x *WaitForSafeHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_host_proto_msgTypes[12]
+	mi := &file_api_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +956,7 @@ func (x *WaitForSafeHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSafeHostsResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSafeHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WaitForSafeHostsResponse) GetSafeNames() []string {
@@ -951,7 +1040,12 @@ const file_api_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x14\n" +
-	"\x12RemoveHostResponse\"N\n" +
+	"\x12RemoveHostResponse\"J\n" +
+	"\x13ApproveHostsRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x16\n" +
+	"\x14ApproveHostsResponse\"N\n" +
 	"\x17WaitForSafeHostsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1d\n" +
 	"\n" +
@@ -972,7 +1066,7 @@ func file_api_v1_host_proto_rawDescGZIP() []byte {
 	return file_api_v1_host_proto_rawDescData
 }
 
-var file_api_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_v1_host_proto_goTypes = []any{
 	(*Host)(nil),                     // 0: drainless.v1.Host
 	(*ListHostsRequest)(nil),         // 1: drainless.v1.ListHostsRequest
@@ -985,18 +1079,20 @@ var file_api_v1_host_proto_goTypes = []any{
 	(*ConfirmHostDownRequest)(nil),   // 8: drainless.v1.ConfirmHostDownRequest
 	(*RemoveHostRequest)(nil),        // 9: drainless.v1.RemoveHostRequest
 	(*RemoveHostResponse)(nil),       // 10: drainless.v1.RemoveHostResponse
-	(*WaitForSafeHostsRequest)(nil),  // 11: drainless.v1.WaitForSafeHostsRequest
-	(*WaitForSafeHostsResponse)(nil), // 12: drainless.v1.WaitForSafeHostsResponse
-	nil,                              // 13: drainless.v1.Host.LabelsEntry
-	nil,                              // 14: drainless.v1.ListHostsRequest.LabelsEntry
-	(*NetworkStatus)(nil),            // 15: drainless.v1.NetworkStatus
-	(*Page)(nil),                     // 16: drainless.v1.Page
+	(*ApproveHostsRequest)(nil),      // 11: drainless.v1.ApproveHostsRequest
+	(*ApproveHostsResponse)(nil),     // 12: drainless.v1.ApproveHostsResponse
+	(*WaitForSafeHostsRequest)(nil),  // 13: drainless.v1.WaitForSafeHostsRequest
+	(*WaitForSafeHostsResponse)(nil), // 14: drainless.v1.WaitForSafeHostsResponse
+	nil,                              // 15: drainless.v1.Host.LabelsEntry
+	nil,                              // 16: drainless.v1.ListHostsRequest.LabelsEntry
+	(*NetworkStatus)(nil),            // 17: drainless.v1.NetworkStatus
+	(*Page)(nil),                     // 18: drainless.v1.Page
 }
 var file_api_v1_host_proto_depIdxs = []int32{
-	13, // 0: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
-	15, // 1: drainless.v1.Host.network_statuses:type_name -> drainless.v1.NetworkStatus
-	16, // 2: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
-	14, // 3: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
+	15, // 0: drainless.v1.Host.labels:type_name -> drainless.v1.Host.LabelsEntry
+	17, // 1: drainless.v1.Host.network_statuses:type_name -> drainless.v1.NetworkStatus
+	18, // 2: drainless.v1.ListHostsRequest.page:type_name -> drainless.v1.Page
+	16, // 3: drainless.v1.ListHostsRequest.labels:type_name -> drainless.v1.ListHostsRequest.LabelsEntry
 	0,  // 4: drainless.v1.ListHostsResponse.hosts:type_name -> drainless.v1.Host
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
@@ -1018,7 +1114,7 @@ func file_api_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_host_proto_rawDesc), len(file_api_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

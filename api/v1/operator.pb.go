@@ -38,7 +38,7 @@ var File_api_v1_operator_proto protoreflect.FileDescriptor
 
 const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xbe\x1d\n" +
+	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\x95\x1e\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12W\n" +
@@ -72,7 +72,8 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\bGetDrain\x12\x1d.drainless.v1.GetDrainRequest\x1a\x13.drainless.v1.Drain\x12K\n" +
 	"\x0fConfirmHostDown\x12$.drainless.v1.ConfirmHostDownRequest\x1a\x12.drainless.v1.Host\x12O\n" +
 	"\n" +
-	"RemoveHost\x12\x1f.drainless.v1.RemoveHostRequest\x1a .drainless.v1.RemoveHostResponse\x12a\n" +
+	"RemoveHost\x12\x1f.drainless.v1.RemoveHostRequest\x1a .drainless.v1.RemoveHostResponse\x12U\n" +
+	"\fApproveHosts\x12!.drainless.v1.ApproveHostsRequest\x1a\".drainless.v1.ApproveHostsResponse\x12a\n" +
 	"\x10WaitForSafeHosts\x12%.drainless.v1.WaitForSafeHostsRequest\x1a&.drainless.v1.WaitForSafeHostsResponse\x12A\n" +
 	"\bPlanWave\x12\x1d.drainless.v1.PlanWaveRequest\x1a\x16.drainless.v1.WavePlan\x12?\n" +
 	"\tStartWave\x12\x1e.drainless.v1.StartWaveRequest\x1a\x12.drainless.v1.Wave\x12;\n" +
@@ -125,59 +126,61 @@ var file_api_v1_operator_proto_goTypes = []any{
 	(*GetDrainRequest)(nil),            // 26: drainless.v1.GetDrainRequest
 	(*ConfirmHostDownRequest)(nil),     // 27: drainless.v1.ConfirmHostDownRequest
 	(*RemoveHostRequest)(nil),          // 28: drainless.v1.RemoveHostRequest
-	(*WaitForSafeHostsRequest)(nil),    // 29: drainless.v1.WaitForSafeHostsRequest
-	(*PlanWaveRequest)(nil),            // 30: drainless.v1.PlanWaveRequest
-	(*StartWaveRequest)(nil),           // 31: drainless.v1.StartWaveRequest
-	(*GetWaveRequest)(nil),             // 32: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),           // 33: drainless.v1.ListWavesRequest
-	(*ControlWaveRequest)(nil),         // 34: drainless.v1.ControlWaveRequest
-	(*ListWaveHostsRequest)(nil),       // 35: drainless.v1.ListWaveHostsRequest
-	(*ClaimWaveHostsRequest)(nil),      // 36: drainless.v1.ClaimWaveHostsRequest
-	(*AcknowledgePatchRequest)(nil),    // 37: drainless.v1.AcknowledgePatchRequest
-	(*ListMigrationsRequest)(nil),      // 38: drainless.v1.ListMigrationsRequest
-	(*GetMigrationRequest)(nil),        // 39: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),     // 40: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),    // 41: drainless.v1.ResolveMigrationRequest
-	(*ListStoresRequest)(nil),          // 42: drainless.v1.ListStoresRequest
-	(*AddStoreRequest)(nil),            // 43: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),         // 44: drainless.v1.RemoveStoreRequest
-	(*SetStoreMaintenanceRequest)(nil), // 45: drainless.v1.SetStoreMaintenanceRequest
-	(*ConfirmStoreEmptyRequest)(nil),   // 46: drainless.v1.ConfirmStoreEmptyRequest
-	(*ConfirmStoreDownRequest)(nil),    // 47: drainless.v1.ConfirmStoreDownRequest
-	(*AbandonStoreRequest)(nil),        // 48: drainless.v1.AbandonStoreRequest
-	(*GetLeaderResponse)(nil),          // 49: drainless.v1.GetLeaderResponse
-	(*ClusterStatus)(nil),              // 50: drainless.v1.ClusterStatus
-	(*Reconciliation)(nil),             // 51: drainless.v1.Reconciliation
-	(*Disk)(nil),                       // 52: drainless.v1.Disk
-	(*ListDisksResponse)(nil),          // 53: drainless.v1.ListDisksResponse
-	(*DeleteDiskResponse)(nil),         // 54: drainless.v1.DeleteDiskResponse
-	(*GrantDiskResponse)(nil),          // 55: drainless.v1.GrantDiskResponse
-	(*RenewDiskGrantResponse)(nil),     // 56: drainless.v1.RenewDiskGrantResponse
-	(*ReleaseDiskResponse)(nil),        // 57: drainless.v1.ReleaseDiskResponse
-	(*RecoveryPlan)(nil),               // 58: drainless.v1.RecoveryPlan
-	(*ListOrphanDisksResponse)(nil),    // 59: drainless.v1.ListOrphanDisksResponse
-	(*Vm)(nil),                         // 60: drainless.v1.Vm
-	(*ListVmsResponse)(nil),            // 61: drainless.v1.ListVmsResponse
-	(*MigrateVmResponse)(nil),          // 62: drainless.v1.MigrateVmResponse
-	(*DeleteVmResponse)(nil),           // 63: drainless.v1.DeleteVmResponse
-	(*GuestStatus)(nil),                // 64: drainless.v1.GuestStatus
-	(*ListHostsResponse)(nil),          // 65: drainless.v1.ListHostsResponse
-	(*Host)(nil),                       // 66: drainless.v1.Host
-	(*CordonHostsResponse)(nil),        // 67: drainless.v1.CordonHostsResponse
-	(*UncordonHostsResponse)(nil),      // 68: drainless.v1.UncordonHostsResponse
-	(*Drain)(nil),                      // 69: drainless.v1.Drain
-	(*RemoveHostResponse)(nil),         // 70: drainless.v1.RemoveHostResponse
-	(*WaitForSafeHostsResponse)(nil),   // 71: drainless.v1.WaitForSafeHostsResponse
-	(*WavePlan)(nil),                   // 72: drainless.v1.WavePlan
-	(*Wave)(nil),                       // 73: drainless.v1.Wave
-	(*ListWavesResponse)(nil),          // 74: drainless.v1.ListWavesResponse
-	(*ListWaveHostsResponse)(nil),      // 75: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsResponse)(nil),     // 76: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchResponse)(nil),   // 77: drainless.v1.AcknowledgePatchResponse
-	(*ListMigrationsResponse)(nil),     // 78: drainless.v1.ListMigrationsResponse
-	(*Migration)(nil),                  // 79: drainless.v1.Migration
-	(*ListStoresResponse)(nil),         // 80: drainless.v1.ListStoresResponse
-	(*Store)(nil),                      // 81: drainless.v1.Store
+	(*ApproveHostsRequest)(nil),        // 29: drainless.v1.ApproveHostsRequest
+	(*WaitForSafeHostsRequest)(nil),    // 30: drainless.v1.WaitForSafeHostsRequest
+	(*PlanWaveRequest)(nil),            // 31: drainless.v1.PlanWaveRequest
+	(*StartWaveRequest)(nil),           // 32: drainless.v1.StartWaveRequest
+	(*GetWaveRequest)(nil),             // 33: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),           // 34: drainless.v1.ListWavesRequest
+	(*ControlWaveRequest)(nil),         // 35: drainless.v1.ControlWaveRequest
+	(*ListWaveHostsRequest)(nil),       // 36: drainless.v1.ListWaveHostsRequest
+	(*ClaimWaveHostsRequest)(nil),      // 37: drainless.v1.ClaimWaveHostsRequest
+	(*AcknowledgePatchRequest)(nil),    // 38: drainless.v1.AcknowledgePatchRequest
+	(*ListMigrationsRequest)(nil),      // 39: drainless.v1.ListMigrationsRequest
+	(*GetMigrationRequest)(nil),        // 40: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),     // 41: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),    // 42: drainless.v1.ResolveMigrationRequest
+	(*ListStoresRequest)(nil),          // 43: drainless.v1.ListStoresRequest
+	(*AddStoreRequest)(nil),            // 44: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),         // 45: drainless.v1.RemoveStoreRequest
+	(*SetStoreMaintenanceRequest)(nil), // 46: drainless.v1.SetStoreMaintenanceRequest
+	(*ConfirmStoreEmptyRequest)(nil),   // 47: drainless.v1.ConfirmStoreEmptyRequest
+	(*ConfirmStoreDownRequest)(nil),    // 48: drainless.v1.ConfirmStoreDownRequest
+	(*AbandonStoreRequest)(nil),        // 49: drainless.v1.AbandonStoreRequest
+	(*GetLeaderResponse)(nil),          // 50: drainless.v1.GetLeaderResponse
+	(*ClusterStatus)(nil),              // 51: drainless.v1.ClusterStatus
+	(*Reconciliation)(nil),             // 52: drainless.v1.Reconciliation
+	(*Disk)(nil),                       // 53: drainless.v1.Disk
+	(*ListDisksResponse)(nil),          // 54: drainless.v1.ListDisksResponse
+	(*DeleteDiskResponse)(nil),         // 55: drainless.v1.DeleteDiskResponse
+	(*GrantDiskResponse)(nil),          // 56: drainless.v1.GrantDiskResponse
+	(*RenewDiskGrantResponse)(nil),     // 57: drainless.v1.RenewDiskGrantResponse
+	(*ReleaseDiskResponse)(nil),        // 58: drainless.v1.ReleaseDiskResponse
+	(*RecoveryPlan)(nil),               // 59: drainless.v1.RecoveryPlan
+	(*ListOrphanDisksResponse)(nil),    // 60: drainless.v1.ListOrphanDisksResponse
+	(*Vm)(nil),                         // 61: drainless.v1.Vm
+	(*ListVmsResponse)(nil),            // 62: drainless.v1.ListVmsResponse
+	(*MigrateVmResponse)(nil),          // 63: drainless.v1.MigrateVmResponse
+	(*DeleteVmResponse)(nil),           // 64: drainless.v1.DeleteVmResponse
+	(*GuestStatus)(nil),                // 65: drainless.v1.GuestStatus
+	(*ListHostsResponse)(nil),          // 66: drainless.v1.ListHostsResponse
+	(*Host)(nil),                       // 67: drainless.v1.Host
+	(*CordonHostsResponse)(nil),        // 68: drainless.v1.CordonHostsResponse
+	(*UncordonHostsResponse)(nil),      // 69: drainless.v1.UncordonHostsResponse
+	(*Drain)(nil),                      // 70: drainless.v1.Drain
+	(*RemoveHostResponse)(nil),         // 71: drainless.v1.RemoveHostResponse
+	(*ApproveHostsResponse)(nil),       // 72: drainless.v1.ApproveHostsResponse
+	(*WaitForSafeHostsResponse)(nil),   // 73: drainless.v1.WaitForSafeHostsResponse
+	(*WavePlan)(nil),                   // 74: drainless.v1.WavePlan
+	(*Wave)(nil),                       // 75: drainless.v1.Wave
+	(*ListWavesResponse)(nil),          // 76: drainless.v1.ListWavesResponse
+	(*ListWaveHostsResponse)(nil),      // 77: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsResponse)(nil),     // 78: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchResponse)(nil),   // 79: drainless.v1.AcknowledgePatchResponse
+	(*ListMigrationsResponse)(nil),     // 80: drainless.v1.ListMigrationsResponse
+	(*Migration)(nil),                  // 81: drainless.v1.Migration
+	(*ListStoresResponse)(nil),         // 82: drainless.v1.ListStoresResponse
+	(*Store)(nil),                      // 83: drainless.v1.Store
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
@@ -209,77 +212,79 @@ var file_api_v1_operator_proto_depIdxs = []int32{
 	26, // 26: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
 	27, // 27: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
 	28, // 28: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
-	29, // 29: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	30, // 30: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
-	31, // 31: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
-	32, // 32: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
-	33, // 33: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
-	34, // 34: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
-	35, // 35: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
-	36, // 36: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
-	37, // 37: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
-	38, // 38: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	39, // 39: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	40, // 40: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	41, // 41: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	42, // 42: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	43, // 43: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	44, // 44: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	45, // 45: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
-	46, // 46: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
-	47, // 47: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
-	48, // 48: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
-	49, // 49: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	50, // 50: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	51, // 51: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
-	52, // 52: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	53, // 53: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	54, // 54: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	55, // 55: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	56, // 56: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
-	57, // 57: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
-	58, // 58: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
-	59, // 59: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
-	52, // 60: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
-	60, // 61: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	61, // 62: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	60, // 63: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	60, // 64: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
-	62, // 65: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	60, // 66: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	60, // 67: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	63, // 68: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	64, // 69: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	65, // 70: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	66, // 71: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	67, // 72: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	68, // 73: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	69, // 74: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	69, // 75: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	66, // 76: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	70, // 77: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
-	71, // 78: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	72, // 79: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	73, // 80: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	73, // 81: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	74, // 82: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	73, // 83: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	75, // 84: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	76, // 85: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	77, // 86: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	78, // 87: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	79, // 88: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	79, // 89: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	60, // 90: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	80, // 91: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	81, // 92: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	81, // 93: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	81, // 94: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
-	81, // 95: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
-	81, // 96: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
-	81, // 97: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
-	49, // [49:98] is the sub-list for method output_type
-	0,  // [0:49] is the sub-list for method input_type
+	29, // 29: drainless.v1.OperatorService.ApproveHosts:input_type -> drainless.v1.ApproveHostsRequest
+	30, // 30: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	31, // 31: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
+	32, // 32: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
+	33, // 33: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
+	34, // 34: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
+	35, // 35: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
+	36, // 36: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
+	37, // 37: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
+	38, // 38: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	39, // 39: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	40, // 40: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	41, // 41: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	42, // 42: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	43, // 43: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	44, // 44: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	45, // 45: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	46, // 46: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
+	47, // 47: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
+	48, // 48: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
+	49, // 49: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
+	50, // 50: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	51, // 51: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	52, // 52: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
+	53, // 53: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	54, // 54: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	55, // 55: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	56, // 56: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	57, // 57: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
+	58, // 58: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	59, // 59: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
+	60, // 60: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
+	53, // 61: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
+	61, // 62: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	62, // 63: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	61, // 64: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	61, // 65: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
+	63, // 66: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	61, // 67: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	61, // 68: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	64, // 69: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	65, // 70: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	66, // 71: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	67, // 72: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	68, // 73: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	69, // 74: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	70, // 75: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	70, // 76: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	67, // 77: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	71, // 78: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
+	72, // 79: drainless.v1.OperatorService.ApproveHosts:output_type -> drainless.v1.ApproveHostsResponse
+	73, // 80: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	74, // 81: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	75, // 82: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	75, // 83: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	76, // 84: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	75, // 85: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	77, // 86: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	78, // 87: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	79, // 88: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	80, // 89: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	81, // 90: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	81, // 91: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	61, // 92: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	82, // 93: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	83, // 94: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	83, // 95: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	83, // 96: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
+	83, // 97: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
+	83, // 98: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
+	83, // 99: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
+	50, // [50:100] is the sub-list for method output_type
+	0,  // [0:50] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -62,6 +62,7 @@ const (
 	OperatorService_GetDrain_FullMethodName            = "/drainless.v1.OperatorService/GetDrain"
 	OperatorService_ConfirmHostDown_FullMethodName     = "/drainless.v1.OperatorService/ConfirmHostDown"
 	OperatorService_RemoveHost_FullMethodName          = "/drainless.v1.OperatorService/RemoveHost"
+	OperatorService_ApproveHosts_FullMethodName        = "/drainless.v1.OperatorService/ApproveHosts"
 	OperatorService_WaitForSafeHosts_FullMethodName    = "/drainless.v1.OperatorService/WaitForSafeHosts"
 	OperatorService_PlanWave_FullMethodName            = "/drainless.v1.OperatorService/PlanWave"
 	OperatorService_StartWave_FullMethodName           = "/drainless.v1.OperatorService/StartWave"
@@ -131,6 +132,7 @@ type OperatorServiceClient interface {
 	GetDrain(ctx context.Context, in *GetDrainRequest, opts ...grpc.CallOption) (*Drain, error)
 	ConfirmHostDown(ctx context.Context, in *ConfirmHostDownRequest, opts ...grpc.CallOption) (*Host, error)
 	RemoveHost(ctx context.Context, in *RemoveHostRequest, opts ...grpc.CallOption) (*RemoveHostResponse, error)
+	ApproveHosts(ctx context.Context, in *ApproveHostsRequest, opts ...grpc.CallOption) (*ApproveHostsResponse, error)
 	// Returns as soon as at least one of the hosts is safe to reboot.
 	WaitForSafeHosts(ctx context.Context, in *WaitForSafeHostsRequest, opts ...grpc.CallOption) (*WaitForSafeHostsResponse, error)
 	// A dry run of StartWave. It changes nothing.
@@ -464,6 +466,16 @@ func (c *operatorServiceClient) RemoveHost(ctx context.Context, in *RemoveHostRe
 	return out, nil
 }
 
+func (c *operatorServiceClient) ApproveHosts(ctx context.Context, in *ApproveHostsRequest, opts ...grpc.CallOption) (*ApproveHostsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ApproveHostsResponse)
+	err := c.cc.Invoke(ctx, OperatorService_ApproveHosts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *operatorServiceClient) WaitForSafeHosts(ctx context.Context, in *WaitForSafeHostsRequest, opts ...grpc.CallOption) (*WaitForSafeHostsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WaitForSafeHostsResponse)
@@ -711,6 +723,7 @@ type OperatorServiceServer interface {
 	GetDrain(context.Context, *GetDrainRequest) (*Drain, error)
 	ConfirmHostDown(context.Context, *ConfirmHostDownRequest) (*Host, error)
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
+	ApproveHosts(context.Context, *ApproveHostsRequest) (*ApproveHostsResponse, error)
 	// Returns as soon as at least one of the hosts is safe to reboot.
 	WaitForSafeHosts(context.Context, *WaitForSafeHostsRequest) (*WaitForSafeHostsResponse, error)
 	// A dry run of StartWave. It changes nothing.
@@ -840,6 +853,9 @@ func (UnimplementedOperatorServiceServer) ConfirmHostDown(context.Context, *Conf
 }
 func (UnimplementedOperatorServiceServer) RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveHost not implemented")
+}
+func (UnimplementedOperatorServiceServer) ApproveHosts(context.Context, *ApproveHostsRequest) (*ApproveHostsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApproveHosts not implemented")
 }
 func (UnimplementedOperatorServiceServer) WaitForSafeHosts(context.Context, *WaitForSafeHostsRequest) (*WaitForSafeHostsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForSafeHosts not implemented")
@@ -1444,6 +1460,24 @@ func _OperatorService_RemoveHost_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OperatorService_ApproveHosts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ApproveHostsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ApproveHosts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ApproveHosts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ApproveHosts(ctx, req.(*ApproveHostsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OperatorService_WaitForSafeHosts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(WaitForSafeHostsRequest)
 	if err := dec(in); err != nil {
@@ -1926,6 +1960,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveHost",
 			Handler:    _OperatorService_RemoveHost_Handler,
+		},
+		{
+			MethodName: "ApproveHosts",
+			Handler:    _OperatorService_ApproveHosts_Handler,
 		},
 		{
 			MethodName: "WaitForSafeHosts",

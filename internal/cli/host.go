@@ -23,7 +23,7 @@ const (
 func newHostCommand() *cobra.Command {
 	return NewGroupCommand("host", "Evacuate and run hosts",
 		newHostListCommand(), newHostCordonCommand(), newHostUncordonCommand(), newHostDrainCommand(), newHostConfirmDownCommand(),
-		newHostShowCommand(), newHostRemoveCommand(), newHostRunCommand())
+		newHostShowCommand(), newHostApproveCommand(), newHostRemoveCommand(), newHostRunCommand())
 }
 
 func newHostListCommand() *cobra.Command {

@@ -63,13 +63,23 @@ func buildHostFields(host *apiv1.Host) (fields table) {
 	return fields
 }
 
+func newHostApproveCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("approve HOST...", "Accept the pool, failure domain and capacity that hosts declare")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, names []string) error {
+		if _, err := client.ApproveHosts(command.Context(), &apiv1.ApproveHostsRequest{Names: names}); err != nil {
+			return err
+		}
+		return PrintResult(command, map[string][]string{"approved": names}, "Approved %s.", strings.Join(names, ", "))
+	})
+}
+
 func newHostRemoveCommand() *cobra.Command {
-	_, setRun := newOperatorCommand("remove HOST", "Take a host that is confirmed down out of the inventory")
+	_, setRun := newOperatorCommand("remove HOST", "Take a host that is confirmed down out of the inventory, and revoke its certificate")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		if _, err := client.RemoveHost(command.Context(), &apiv1.RemoveHostRequest{Name: arguments[0]}); err != nil {
 			return err
 		}
-		return PrintResult(command, map[string]string{"removed": arguments[0]}, "Removed host %s. It joins again if its agent connects.", arguments[0])
+		return PrintResult(command, map[string]string{"removed": arguments[0]}, "Removed host %s. Its certificate is revoked; it joins again with a new one from `pki issue`.", arguments[0])
 	})
 }
 

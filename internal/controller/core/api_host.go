@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/record"
 )
 
@@ -54,11 +55,8 @@ func (c *Core) mutateHosts(requestID uint64, selectHosts func() ([]*host, error)
 }
 
 func (c *Core) setCordoned(h *host, isCordoned bool) {
-	if h.isHostless || h.IsRemoved {
-		h.IsCordoned = isCordoned
-	} else {
-		updateFlag(&h.IsCordoned, isCordoned, &c.counts.cordonedHosts)
-	}
+	h.IsCordoned = isCordoned
+	c.counts.updateCordoned(h)
 	c.saveHost(h)
 	c.updatePlacement(h)
 	c.hostQueue.Push(h)
@@ -82,6 +80,9 @@ func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.Uncord
 	selectHosts := func() ([]*host, error) {
 		hosts, err := c.findMachines(request.Names)
 		for _, h := range hosts {
+			if h.Unapproved != nil && !h.IsCordoned && h.WaveId == 0 {
+				return nil, newStateError("%s stays cordoned: %s", h.Name, machine.DescribeUnapproved(h.Host))
+			}
 			if cause := c.findRebootCause(h); cause != "" && !request.Force {
 				return nil, newStateError("%s may be about to reboot: %s. If it certainly will not, use --force", h.Name, cause)
 			}
@@ -240,7 +241,7 @@ func (c *Core) GetHost(request *apiv1.GetHostRequest) (*apiv1.Host, error) {
 // ListHosts implements the operator API.
 func (c *Core) ListHosts(request *apiv1.ListHostsRequest) (*apiv1.ListHostsResponse, error) {
 	views, token, err := listPage(&c.hostsByName, request.Page, request.NamePrefix, func(h *host) *apiv1.Host {
-		if request.OnlyCordoned && !h.IsCordoned || request.OnlyDisconnected && h.isConnected() || !h.hasLabels(request.Labels) {
+		if request.OnlyCordoned && !machine.IsOutOfService(h.Host) || request.OnlyDisconnected && h.isConnected() || !h.hasLabels(request.Labels) {
 			return nil
 		}
 		return c.buildHostView(h)
@@ -259,10 +260,10 @@ func (h *host) hasLabels(labels map[string]string) bool {
 
 func (c *Core) buildHostView(h *host) *apiv1.Host {
 	view := &apiv1.Host{
-		Name: h.Name, IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, IsConfirmedDown: h.IsConfirmedDown,
+		Name: h.Name, IsConnected: h.isConnected(), IsCordoned: machine.IsOutOfService(h.Host), IsConfirmedDown: h.IsConfirmedDown,
 		BootId: h.BootId, HandoffAddress: h.HandoffAddress, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks,
 		NetworkStatuses: c.networks.ListStatuses(h.Name),
-		MemoryBytes:     h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: c.describeMaintenance(h),
+		MemoryBytes:     h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: cmp.Or(c.describeMaintenance(h), machine.DescribeUnapproved(h.Host)),
 		VmCount: uint32(len(h.vms)), DrainId: h.WaveId, Controller: h.controller,
 		MachineId: h.getMachineID(), Refusal: c.refusals[h.Name], KernelVersion: h.KernelVersion, AgentVersion: h.AgentVersion,
 	}

@@ -2,6 +2,8 @@ package core
 
 import (
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/machine"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/pki"
 )
 
@@ -53,18 +55,34 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 			return 0, newStateError("host %s is in wave or drain %s", h.Name, formatID(h.WaveId))
 		case h.hasOpenHook():
 			return 0, newStateError("host %s cannot be removed: %s", h.Name, c.describeOpenHook(h))
+		case h.awaitsAcknowledgement():
+			return 0, newStateError("host %s cannot be removed: its machine was reported safe, and its patch may still run; once it does not, run `wave acknowledge %[1]s`", h.Name)
 		case h.isRebootOutstanding() && c.mayHaveRunningNode(h):
 			return 0, newStateError("host %s cannot be removed: a store node or a controller may still run on its machine, and its last patch has not ended: %s", h.Name, c.findEarlierPatch(h))
 		case h.isReleased() && c.mayHaveRunningNode(h):
 			return 0, newStateError("host %s cannot be removed: a store node or a controller may still run on its machine, which was reported safe to reboot; if it is off, run `store confirm-down` for its store node, or wait for up to %s; if it stays on, run `host uncordon %[1]s`", h.Name, c.config.StoreDeadAfter)
 		}
-		// The record keeps its cordon, in case the host joins again.
-		if h.IsRemoved = true; h.IsCordoned {
-			c.counts.cordonedHosts--
+		if err := c.checkFeature(feature.Records4, "`host remove`"); err != nil {
+			return 0, err
 		}
+		c.revocations.RevokeHost(h.Host, c.clock.Now())
+		// The record keeps its cordon, in case the host joins again.
+		h.IsRemoved = true
+		c.counts.updateCordoned(h)
 		c.hostsByName.Delete(h.Name)
 		c.save(h.Host)
 		return 0, nil
 	})
 	return &apiv1.RemoveHostResponse{}, err
+}
+
+// ApproveHosts implements the operator API.
+func (c *Core) ApproveHosts(request *apiv1.ApproveHostsRequest) (*apiv1.ApproveHostsResponse, error) {
+	selectHosts := func() ([]*host, error) { return c.findHosts(request.Names) }
+	return &apiv1.ApproveHostsResponse{}, c.mutateHosts(request.RequestId, selectHosts, func(h *host, _ int) {
+		machine.ApproveDeclaration(c.writes, h.Host)
+		c.counts.updateCordoned(h)
+		c.onHostConnected(h)
+		c.queueHostAndVMs(h)
+	})
 }

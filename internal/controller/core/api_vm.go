@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
@@ -172,7 +173,7 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 		return err
 	case c.isUnreachable(h):
 		return newStateError("host %s is disconnected", h.Name)
-	case h.IsCordoned:
+	case machine.IsOutOfService(h.Host):
 		return newStateError("host %s is cordoned", h.Name)
 	}
 	if err := checkHostCapacity(h, v); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/networks"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/workqueue"
@@ -121,6 +122,8 @@ type Core struct {
 	controllerState
 	// processRefusals has the nodes of which a second process has been refused lately.
 	processRefusals map[pki.Identity]processRefusal
+
+	revocations *machine.Revocations
 
 	hosts map[string]*host
 	// hostsByName lacks the removed hosts.

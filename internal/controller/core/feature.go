@@ -148,3 +148,11 @@ func (c *Core) describeFeatures(result *apiv1.ClusterStatus) {
 	causes := slices.Sorted(maps.Values(c.refusals))
 	result.RefusedNodeCount, result.Refusals = uint32(len(causes)), causes[:min(len(causes), maxListedNodeCount)]
 }
+
+// checkFeature refuses action until f is enabled. An earlier controller could still take over, and would ignore its effect.
+func (c *Core) checkFeature(f feature.Feature, action string) error {
+	if c.isFeatureEnabled(f) {
+		return nil
+	}
+	return newStateError("%s needs the feature %q; upgrade the controllers first, which `cluster status` names", action, f.Name)
+}

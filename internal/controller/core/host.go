@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
@@ -34,6 +35,8 @@ type host struct {
 	isConfirmedInTerm bool
 	// hasRefusedGuests is set if the last process that AdmitHost has refused runs a VM.
 	hasRefusedGuests bool
+	// isCountedAsCordoned is set if counts.cordonedHosts includes it.
+	isCountedAsCordoned bool
 	// reports is keyed by VM id, and is empty while the host is disconnected.
 	reports map[uint64]*nodepb.CopyReport
 	// calls is keyed by command id.
@@ -51,6 +54,10 @@ type host struct {
 }
 
 func (h *host) isConnected() bool { return h.session != 0 }
+
+func (c *counts) updateCordoned(h *host) {
+	updateFlag(&h.isCountedAsCordoned, machine.IsOutOfService(h.Host) && !h.IsRemoved && !h.isHostless, &c.cordonedHosts)
+}
 
 func (h *host) hasLostBoot(bootID uint64) bool { return ownership.HasLostBoot(h.Host, bootID) }
 
@@ -77,9 +84,7 @@ func (c *Core) addHost(value *record.Host) *host {
 	} else if h.awaitsAcknowledgement() {
 		c.indexMachine(h) // For findPatchedPredecessor.
 	}
-	if h.IsCordoned && !h.IsRemoved {
-		c.counts.cordonedHosts++
-	}
+	c.counts.updateCordoned(h)
 	if h.IsConfirmedDown {
 		c.counts.confirmedDownHosts++
 	}
@@ -108,20 +113,22 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	h := c.getOrAddHost(name)
 	updated := &record.Host{
 		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress, Origin: hello.Origin, Networks: hello.Networks,
-		MemoryBytes: hello.MemoryBytes, CpuCount: hello.CpuCount, FailureDomain: hello.FailureDomain, Labels: hello.Labels,
+		CertificateSerialNumber: h.CertificateSerialNumber, CertificateNotBeforeUnix: h.CertificateNotBeforeUnix,
 		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Maintenance: h.Maintenance, Features: hello.Features,
 		KernelVersion: truncateReason(hello.KernelVersion), AgentVersion: truncateReason(hello.AgentVersion),
 		HasOperatorCordon: h.HasOperatorCordon, HasFormerAddress: h.HasFormerAddress || h.HandoffAddress != "" && h.HandoffAddress != hello.HandoffAddress,
 		ReleaseMarkSequence: h.ReleaseMarkSequence,
 	}
+	machine.ApplyDeclaration(updated, h.Host, hello)
 	// Release 1396873 cleared the cordon of a host that it removed.
 	if h.IsRemoved && (h.IsCordoned || c.describeMaintenance(h) != "") {
 		updated.IsCordoned = true
-		c.counts.cordonedHosts++
 	}
-	if former := c.findPatchedPredecessor(h, hello); former != nil {
-		updateFlag(&updated.IsCordoned, true, &c.counts.cordonedHosts)
-		updated.Maintenance = c.inheritMaintenance(h, former, hello)
+	if h.isJoining(hello) {
+		if former := c.findPatchedPredecessor(h, hello); former != nil {
+			updated.IsCordoned = true
+			updated.Maintenance = c.inheritMaintenance(h, former, hello)
+		}
 	}
 	if !proto.Equal(h.Host, updated) {
 		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
@@ -133,6 +140,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	c.noteBoot(h, time.Duration(hello.UptimeNs))
 	c.counts.connectedHosts++
 	c.applyNetworkStatuses(h, hello.NetworkStatuses)
+	c.counts.updateCordoned(h)
 	c.hostsByName.Set(name, h)
 	c.applyReleaseMark(h, hello.ReleaseMark)
 	c.noteNodeTerm(name, func() record.Record { return h.Host }, hello.HighestTerm)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
@@ -28,6 +29,9 @@ func (h *host) getMachineID() string { return h.Origin.GetMachineId() }
 func (c *Core) AdmitHost(name string, hello *nodepb.HostHello) (*nodepb.CheckBoot, error) {
 	h := c.hosts[name]
 	switch {
+	case h != nil && h.IsConfirmedDown && !h.isJoining(hello) && !origin.IsSameMachine(h.Origin, hello.Origin) && c.findPatchedPredecessor(h, hello) != nil:
+		// One record cannot have the guards of two patches.
+		return nil, fmt.Errorf("host %s is in a wave or has an open hook, and now runs on another machine, whose own patch has not ended; end that one with `wave acknowledge`", name)
 	case h == nil || h.BootId == 0 || h.BootId == hello.BootId || h.IsConfirmedDown:
 		return nil, nil
 	case h.isConnected():
@@ -81,4 +85,13 @@ func (c *Core) RecordRefusal(node pki.Identity, cause string) {
 			delete(c.refusals, node.Name)
 		}
 	})
+}
+
+// GetRevocations returns the revoked certificates, which are checked before a node is admitted.
+func (c *Core) GetRevocations() *machine.Revocations { return c.revocations }
+
+// RecordHostCertificate follows ConnectHost.
+func (c *Core) RecordHostCertificate(name string, certificate pki.CertificateID) {
+	c.revocations.RecordCertificate(c.hosts[name].Host, certificate)
+	c.endGroup()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/placement"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/writes"
@@ -49,6 +50,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	}
 	c.fleet = placement.NewFleet(c.getRestrictions)
 	c.loadControllers(records)
+	c.revocations = machine.LoadRevocations(c.writes, selectRecords[*record.Revocation](records))
 	for _, value := range selectRecords[*record.Wave](records) {
 		c.addWave(value)
 	}

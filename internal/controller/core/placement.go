@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"drainless/internal/controller/core/lifecycle"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/placement"
 )
 
 const (
 	// unplacedRetryDelay batches the capacity changes that wake unplaced VMs.
 	unplacedRetryDelay = 50 * time.Millisecond
-	poolLabel          = "pool"
+	poolLabel          = machine.PoolLabel
 )
 
 func (h *host) getPool() string { return h.Labels[poolLabel] }
@@ -29,7 +30,7 @@ func (c *Core) updatePlacement(h *host) {
 	wasAvailable, previousNetworks := h.load.IsAvailable(), h.load.Networks
 	c.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
-		IsConnected: h.isConnected(), IsCordoned: h.IsCordoned, Tier: c.getTier(h), Networks: placement.NewNetworkSet(h.Networks, c.networks.ListStatuses(h.Name)...),
+		IsConnected: h.isConnected(), IsCordoned: machine.IsOutOfService(h.Host), Tier: c.getTier(h), Networks: placement.NewNetworkSet(h.Networks, c.networks.ListStatuses(h.Name)...),
 	})
 	if h.load.IsAvailable() && (!wasAvailable || h.load.Networks != previousNetworks) {
 		c.requeueUnplacedVMs()

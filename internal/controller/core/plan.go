@@ -9,6 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/placement"
 )
 
@@ -39,7 +40,7 @@ func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error)
 		}
 		blockers := c.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
 		if plan.Blockers = append(plan.Blockers, blockers...); len(blockers) == 0 {
-			candidates = append(candidates, &admission.Candidate{Host: &h.load, StaysCordoned: h.IsCordoned})
+			candidates = append(candidates, &admission.Candidate{Host: &h.load, StaysCordoned: machine.IsOutOfService(h.Host)})
 		}
 	}
 	batches, blocked := admission.Plan(c.fleet, candidates, getAdmissionLimits(policy), int(policy.FirstStageHostCount), c.countRolloutProofs(policy.Rollout, hosts))

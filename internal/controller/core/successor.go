@@ -28,7 +28,7 @@ func (h *host) isJoining(hello *nodepb.HostHello) bool {
 // findPatchedPredecessor returns the host whose patch may reboot the machine on which h joins, or nil.
 func (c *Core) findPatchedPredecessor(h *host, hello *nodepb.HostHello) *host {
 	// Several connected agents are the processes of a test cluster.
-	if !h.isJoining(hello) || c.findOnMachine(hello.Origin, (*host).hasConnectedAgent) != nil {
+	if c.findOnMachine(hello.Origin, (*host).hasConnectedAgent) != nil {
 		return nil
 	}
 	patched := c.findOnMachine(hello.Origin, func(former *host) bool {

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,11 +8,11 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"drainless/internal/controller/core/coretest"
+	"drainless/internal/controller/record"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -228,8 +227,8 @@ func TestReusedNameInheritsTheWaitForAnAcknowledgement(t *testing.T) {
 	}
 }
 
-// removeHostDuringPatch returns a cluster in which store-0 has returned after the removal of host-0, whose patch is not acknowledged.
-func removeHostDuringPatch(t *testing.T) *coretest.Cluster {
+// removeHostDuringPatch returns a cluster in which store-0 has returned after removeHost, while the patch of host-0 is not acknowledged.
+func removeHostDuringPatch(t *testing.T, removeHost func(*coretest.Cluster)) *coretest.Cluster {
 	c := coretest.NewSharedCluster(t, 1, 4, 3)
 	c.CreateVM("vm", "host-3")
 	crashDuringPatch(c)
@@ -237,26 +236,53 @@ func removeHostDuringPatch(t *testing.T) *coretest.Cluster {
 	c.ControlWave(coretest.WaveAbort)
 	c.Sleep(time.Second)
 	c.ConfirmDown(c.Hosts[0])
-	c.RemoveHost("host-0")
+	removeHost(c)
 	c.RestartController(0)
 	c.SwitchStores(nil, c.Stores[:1])
 	c.WaitForRedundancy()
 	return c
 }
 
-func TestMachineOfARemovedHostStaysReleasedWithoutAnAgent(t *testing.T) {
-	c := removeHostDuringPatch(t)
+func TestHostIsNotRemovedBeforeItsPatchIsAcknowledged(t *testing.T) {
+	c := removeHostDuringPatch(t, func(c *coretest.Cluster) {
+		coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`wave acknowledge host-0`")
+	})
 	c.DrainHosts(1, "host-1")
 	c.Sleep(time.Minute)
-	var violation error
-	if c.GetHost("host-1").IsSafeToReboot {
-		violation = errors.New("the machine of store-1 was safe to reboot while the patch of the machine of store-0 was not acknowledged")
-	}
-	knownissue.ExpectFailure(t, "removed-name-ends-patch-guard", violation)
+	require.Contains(t, c.GetHost("host-1").UnsafeReason, "needs store node store-1")
+	c.AcknowledgePatch("host-0")
+	c.RemoveHost("host-0")
+	c.WaitUntil("host-1 is safe", func() bool { return c.GetHost("host-1").IsSafeToReboot })
+}
+
+func TestPatchedMachineIsRefusedUnderTheNameOfADeadHostOfAWave(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 5, 3)
+	dead := c.Hosts[4]
+	policy := coretest.NewHookPolicy(2)
+	policy.FirstStageHostCount = 2
+	c.StartWave(policy, "host-0", dead.Name)
+	c.WaitUntil("both hosts are safe", func() bool { return len(c.ListWaveHosts(coretest.HostSafe)) == 2 })
+	c.Hosts[0].PowerOff()
+	dead.PowerOff()
+	c.Sleep(2 * time.Second)
+	c.ConfirmDown(dead)
+	hello := &nodepb.HostHello{BootId: 7, Origin: c.Hosts[0].Origin, UptimeNs: int64(time.Second)}
+	_, err := c.Term.Core.AdmitHost(dead.Name, hello)
+	require.ErrorContains(t, err, "whose own patch has not ended")
+	c.AcknowledgePatch("host-0")
+	_, err = c.Term.Core.AdmitHost(dead.Name, hello)
+	require.NoError(t, err)
 }
 
 func TestRemovedHostPassesItsWaitForAnAcknowledgementOnce(t *testing.T) {
-	c := removeHostDuringPatch(t)
+	// Release e5a5bb6 accepted this removal.
+	c := removeHostDuringPatch(t, func(c *coretest.Cluster) {
+		c.Etcd = c.EditRecords(func(value record.Record) {
+			if h, isHost := value.(*record.Host); isHost && h.Name == "host-0" {
+				h.IsRemoved = true
+			}
+		})
+	})
 	renamed := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
 	c.AddHostOnMachine(renamed, c.Hosts[0].Origin)
 	requireInheritedWait(c, renamed.Name)

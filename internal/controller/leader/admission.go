@@ -68,6 +68,11 @@ func (l *Leader) updateControllerHealth(name string) {
 
 func (l *Leader) applyHostHello(link *gatewayLink, envelope *relay.Envelope, hello *nodepb.HostHello) {
 	candidate := newNode(link, envelope, pki.RoleHost, process{address: hello.HandoffAddress, origin: hello.Origin})
+	certificate := pki.CertificateID{SerialNumber: envelope.CertificateSerialNumber, NotBeforeUnix: envelope.CertificateNotBeforeUnix}
+	if err := l.core.GetRevocations().CheckCertificate(candidate.Identity, certificate); err != nil {
+		l.refuseProcess(candidate, err)
+		return
+	}
 	if !l.admitNode(candidate, hello.Features) {
 		return
 	}
@@ -80,6 +85,7 @@ func (l *Leader) applyHostHello(link *gatewayLink, envelope *relay.Envelope, hel
 	default:
 		l.startSession(candidate)
 		l.core.ConnectHost(candidate.Name, link.controller, candidate.session, hello)
+		l.core.RecordHostCertificate(candidate.Name, certificate)
 	}
 }
 

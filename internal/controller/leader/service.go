@@ -151,6 +151,11 @@ func (s *Service) RemoveHost(ctx context.Context, request *apiv1.RemoveHostReque
 	return serveCall(ctx, s, request, callOptions{}, (*core.Core).RemoveHost)
 }
 
+// ApproveHosts implements apiv1.OperatorServiceServer.
+func (s *Service) ApproveHosts(ctx context.Context, request *apiv1.ApproveHostsRequest) (*apiv1.ApproveHostsResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ApproveHosts)
+}
+
 func (s *Service) WaitForSafeHosts(ctx context.Context, request *apiv1.WaitForSafeHostsRequest) (*apiv1.WaitForSafeHostsResponse, error) {
 	options := callOptions{timeout: time.Duration(request.TimeoutNs)}
 	return serveQuery(ctx, s, request, options, (*core.Core).WaitForSafeHosts)

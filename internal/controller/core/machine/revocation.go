@@ -1,0 +1,49 @@
+package machine
+
+import (
+	"fmt"
+	"time"
+
+	"drainless/internal/controller/core/writes"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/pki"
+)
+
+// Revocations has the revoked certificates of every role.
+type Revocations struct {
+	group      *writes.Group
+	byIdentity map[pki.Identity]pki.Revocation
+}
+
+// LoadRevocations returns the revocations of records.
+func LoadRevocations(group *writes.Group, records []*record.Revocation) *Revocations {
+	r := &Revocations{group: group, byIdentity: map[pki.Identity]pki.Revocation{}}
+	for _, value := range records {
+		r.byIdentity[pki.Identity{Role: pki.Role(value.Role), Name: value.Name}] = pki.Revocation{MinNotBeforeUnix: value.MinNotBeforeUnix, SerialNumbers: value.SerialNumbers}
+	}
+	return r
+}
+
+// RecordCertificate remembers the newest certificate with which the host was admitted.
+func (r *Revocations) RecordCertificate(h *record.Host, certificate pki.CertificateID) {
+	if certificate.NotBeforeUnix >= h.CertificateNotBeforeUnix {
+		writes.Set(r.group, h, &h.CertificateSerialNumber, certificate.SerialNumber)
+		writes.Set(r.group, h, &h.CertificateNotBeforeUnix, certificate.NotBeforeUnix)
+	}
+}
+
+// RevokeHost revokes the certificates that the host has had until now.
+func (r *Revocations) RevokeHost(h *record.Host, now time.Time) {
+	identity := pki.Identity{Role: pki.RoleHost, Name: h.Name}
+	extended := r.byIdentity[identity].Extend(pki.CertificateID{SerialNumber: h.CertificateSerialNumber, NotBeforeUnix: h.CertificateNotBeforeUnix}, now)
+	r.byIdentity[identity] = extended
+	r.group.Create(&record.Revocation{Role: string(identity.Role), Name: h.Name, MinNotBeforeUnix: extended.MinNotBeforeUnix, SerialNumbers: extended.SerialNumbers})
+}
+
+// CheckCertificate returns an error if the certificate of identity is revoked.
+func (r *Revocations) CheckCertificate(identity pki.Identity, certificate pki.CertificateID) error {
+	if revocation, exists := r.byIdentity[identity]; exists && revocation.Contains(certificate) {
+		return fmt.Errorf("the certificate of %s %s was revoked at its removal; it joins again with a new one from `pki issue`", identity.Role, identity.Name)
+	}
+	return nil
+}
