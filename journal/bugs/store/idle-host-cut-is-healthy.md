@@ -10,4 +10,4 @@
 release does not, and neither does one whose guest has stopped the disk.
 
 **Tests.** `TestVotersReportThePeerThatTheHostOfAnIdleGuestCannotReach` and `TestSegmentIsDegradedWhileAPeerReportsAVoterWithoutItsHost`.
-`TestVotersReportThePeerThatTheHostOfAStoppedDiskCannotReach` is expected to fail (`stopped-disk-host-cut-is-healthy`).
+`TestVotersReportThePeerThatTheHostOfAStoppedDiskCannotReach` covers a stopped disk: see [Sessions and the recovery reserve](../../decisions/sessions-and-recovery-reserve.md).

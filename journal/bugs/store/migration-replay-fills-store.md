@@ -8,6 +8,6 @@
 
 **Judged on paper.** An earlier watermark would settle the source's unfinished writes on some replicas only. Dropping the source's versions needs proof that they were never acknowledged. Either needs a new protocol.
 
-**Open**, as `migration-replay-fills-store`. `TestReplayLargerThanTheFreeSpaceFinishes` is expected to fail. More space ends the stall, and so does `vm stop --force` with a new start.
+**Fixed** by [Sessions and the recovery reserve](../../decisions/sessions-and-recovery-reserve.md).
 
 **A lead.** With log files of 64 KiB instead of 512 KiB, that test's overwrites also stall without a replay. The cause is unknown, and it was not tried on real processes.

@@ -8,6 +8,6 @@
 
 **Cost.** From there on all requests of that disk wait for the replay.
 
-**Open.** A node that has less than 64 MiB per such session below its limit can still fill up and stay full, `waiting-replay-fills-nearly-full-store`. No fix of that was tried: in its own segment, the replayed write follows the refused ones, so no watermark can pass it. [A large replay](migration-replay-fills-store.md) waits for the same reason.
+**Fixed** by [Sessions and the recovery reserve](../../decisions/sessions-and-recovery-reserve.md).
 
 **Test.** `TestWritesThatPassAWaitingReplayAreBounded`. `TestFullNodesFreeOverwritesOnceTheReplayEnds` is expected to fail.
