@@ -35,7 +35,7 @@ install -D -m 644 systemd/sysusers.conf "$root/usr/lib/sysusers.d/drainless.conf
 install -D -m 644 -t "$root/etc/drainless" drainless.yaml
 install -D -m 644 -t "$root/usr/share/drainless/monitoring" monitoring/alerts.yaml monitoring/dashboard.json
 install -D -m 644 -t "$root/usr/share/doc/drainless" ../README.md ../CHANGELOG.md
-cp -r --no-preserve=mode ../docs "$root/usr/share/doc/drainless"
+cp -r --no-preserve=mode ../docs ../journal "$root/usr/share/doc/drainless"
 install -D -m 644 -t "$root/usr/share/drainless/api/v1" ../api/v1/*.proto
 for entry in bash:bash-completion/completions/drainless zsh:zsh/vendor-completions/_drainless fish:fish/vendor_completions.d/drainless.fish; do
   path=$root/usr/share/${entry#*:}

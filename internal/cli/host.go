@@ -121,10 +121,14 @@ func newHostDrainCommand() *cobra.Command {
 			return fmt.Errorf("%d of %d hosts were uncordoned or moved to another drain before they were empty; see 'drainless host list'",
 				drain.HostCount-drain.EmptiedHostCount, drain.HostCount)
 		}
+		impact, err := describeDrainImpact(command.Context(), client, drain)
+		if err != nil {
+			return err
+		}
 		if err := confirmHostsSafe(command, client, names); err != nil {
 			return err
 		}
-		return PrintResult(command, drain, "Safe to reboot: %s. Migrations: %d completed, %d retried.", hostList, drain.CompletedCount, drain.FailedCount)
+		return PrintResult(command, drain, "Safe to reboot: %s. Migrations: %d completed, %d retried.%s", hostList, drain.CompletedCount, drain.FailedCount, impact)
 	})
 }
 

@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -131,7 +132,11 @@ func newRootCommand(commands []*cobra.Command) *cobra.Command {
 }
 
 // explainFlagError gives an invalid value the wording of every other usage error.
-func explainFlagError(_ *cobra.Command, err error) error {
+// After an unknown subcommand every flag is unknown, so it reports that subcommand.
+func explainFlagError(command *cobra.Command, err error) error {
+	if arguments := command.Flags().Args(); command.HasSubCommands() && len(arguments) > 0 {
+		return cmp.Or(command.ValidateArgs(arguments), err)
+	}
 	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok {
 		return fmt.Errorf("--%s is %.100q: %w", invalid.GetFlag().Name, invalid.GetValue(), invalid.Unwrap())
 	}

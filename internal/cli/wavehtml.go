@@ -41,10 +41,7 @@ func buildWavePage(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv
 	for _, row := range buildWaveReportFields(wave, report) {
 		totals.Rows = append(totals.Rows, []string{strings.TrimSuffix(row[0], ":"), row[1]})
 	}
-	verdict := formatEnum(wave.State)
-	if wave.FailedCount > 0 {
-		verdict += fmt.Sprintf("; %d of %d hosts failed", wave.FailedCount, wave.Drain.HostCount)
-	}
+	verdict := describeWaveState(wave)
 	if wave.Reason != "" {
 		verdict += "; " + wave.Reason
 	}

@@ -26,7 +26,15 @@ func formatWaveHostRow(member *apiv1.WaveHost) []any {
 }
 
 func describeWave(wave *apiv1.Wave) string {
-	return fmt.Sprintf("%s; stage %s; hosts: %s; migrations: %s", formatEnum(wave.State), describeStage(wave.Stage), describeWaveHosts(wave), describeWaveMigrations(wave))
+	return fmt.Sprintf("%s; stage %s; hosts: %s; migrations: %s", describeWaveState(wave), describeStage(wave.Stage), describeWaveHosts(wave), describeWaveMigrations(wave))
+}
+
+// describeWaveState adds the failed hosts, without which "finished" would read as a success.
+func describeWaveState(wave *apiv1.Wave) string {
+	if wave.FailedCount == 0 {
+		return formatEnum(wave.State)
+	}
+	return fmt.Sprintf("%s; %d of %d hosts failed", formatEnum(wave.State), wave.FailedCount, wave.Drain.HostCount)
 }
 
 func describeStage(stage *apiv1.WaveStage) string {
@@ -68,13 +76,18 @@ func describeWaveHosts(wave *apiv1.Wave) string {
 
 func describeWaveMigrations(wave *apiv1.Wave) string {
 	drain := wave.Drain
-	return fmt.Sprintf("%d completed, %d open, %d failed attempts, %d VMs remaining", drain.CompletedCount, drain.OpenCount, drain.FailedCount, drain.RemainingVmCount)
+	description := fmt.Sprintf("%d completed, %d open, %d failed attempts", drain.CompletedCount, drain.OpenCount, drain.FailedCount)
+	// RemainingVmCount omits the VMs that stay on failed and skipped hosts.
+	if drain.RemainingVmCount > 0 {
+		description += fmt.Sprintf(", %d VMs remaining", drain.RemainingVmCount)
+	}
+	return description
 }
 
 func buildWaveFields(wave *apiv1.Wave) table {
 	var fields table
 	fields.addField("Wave", formatID(wave.Id))
-	fields.addField("State", formatEnum(wave.State))
+	fields.addField("State", describeWaveState(wave))
 	fields.addField("Reason", wave.Reason)
 	fields.addField("Started", formatUnixTime(wave.Drain.StartUnixNs))
 	if wave.Drain.EndUnixNs != 0 {

@@ -113,7 +113,7 @@ func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 		}
 		// A tap drops its frames while it gets these hooks, so a migration would be too late.
 		if err := addGuestHooks(device.link); err != nil {
-			return nil, fmt.Errorf("add the htb and clsact qdiscs to tap %s: %w", device.file.Name(), err)
+			return nil, fmt.Errorf("tap %s: %w", device.file.Name(), err)
 		}
 	}
 	// The source of an incoming guest verifies its ports.

@@ -48,7 +48,7 @@ func startMirror(guestName string, priority uint16, offloads int, handleFrame fu
 	}
 	if err := m.addFilters(priority, offloads, hooks); err != nil {
 		m.close()
-		return nil, fmt.Errorf("mirror tap %s, which needs the kernel's sch_htb, sch_ingress, cls_u32 and act_mirred: %w", guestName, err)
+		return nil, fmt.Errorf("mirror tap %s, which needs the kernel modules cls_u32 and act_mirred: %w", guestName, err)
 	}
 	go m.readUntilClosed()
 	return m, nil
@@ -77,9 +77,13 @@ func (m *mirror) addFilters(priority uint16, offloads int, hooks []uint32) error
 
 // addFilterHooks changes nothing if link has them.
 func addFilterHooks(link netlink.Link) error {
-	return netlink.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
+	err := netlink.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
 		LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0),
 	}})
+	if err != nil {
+		return fmt.Errorf("add the clsact qdisc, which needs the kernel module sch_ingress: %w", err)
+	}
+	return nil
 }
 
 // addGuestHooks is addFilterHooks with orderedHook. HTB without a class is a plain queue,
@@ -87,7 +91,7 @@ func addFilterHooks(link netlink.Link) error {
 func addGuestHooks(link netlink.Link) error {
 	err := netlink.QdiscAdd(netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT, Handle: orderedHook}))
 	if err != nil && !errors.Is(err, unix.EEXIST) {
-		return err
+		return fmt.Errorf("add the HTB qdisc, which needs the kernel module sch_htb: %w", err)
 	}
 	return addFilterHooks(link)
 }

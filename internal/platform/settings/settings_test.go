@@ -63,11 +63,29 @@ func TestFlagOverridesVariableOverridesFile(t *testing.T) {
 	require.Equal(t, &hostValues{"flag:1", 50 * time.Millisecond, []string{"variable:2"}, map[string]string{"Rack": "R1"}}, values)
 }
 
+func TestMergeKeysShareSettings(t *testing.T) {
+	flags, values := newHostFlags()
+	const text = `
+store:
+  <<: &shared {controllers: [a:1], listen: shared:1, label: &labels {rack: r1, row: a}}
+controller: &other {<<: {max-pause: 50ms}, controllers: [b:1]}
+host:
+  <<: [*shared, *other]
+  listen: own:1
+  label: {<<: *labels, row: b}
+`
+	require.NoError(t, applyDocument(flags, "host", []byte(text)))
+	require.Equal(t, &hostValues{"own:1", 50 * time.Millisecond, []string{"a:1"}, map[string]string{"rack": "r1", "row": "b"}}, values)
+}
+
 func TestDefectsNameTheirCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"listen: a:1":                                `line 1: "listen": unknown section`,
 		"host:\n  lisen: a:1":                        `line 2: "lisen": unknown setting`,
 		"host:\n  listen: a\n  LISTEN: b":            `line 3: "LISTEN": the key is already on line 2`,
+		"host:\n  <<: a:1":                           "line 2: <<: expected a mapping",
+		"host:\n  <<: {}\n  <<: {}":                  "line 3: <<: this key was already set on line 2",
+		"host:\n  <<: {lisen: a}":                    `line 2: "lisen": unknown setting`,
 		"host:\n  listen:":                           `line 2: "listen": expected one value`,
 		"host:\n  listen: [a, b]":                    `line 2: "listen": expected one value`,
 		"host:\n  max-pause: 80":                     "missing unit",

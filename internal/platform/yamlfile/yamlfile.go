@@ -47,7 +47,7 @@ func Read(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
 }
 
-// Parse returns the root of the only YAML document in data.
+// Parse returns the root of the only YAML document in data, with its merge keys expanded.
 func Parse(data []byte) (*yaml.Node, error) {
 	if len(data) > MaxFileBytes {
 		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", MaxFileBytes)
@@ -62,7 +62,10 @@ func Parse(data []byte) (*yaml.Node, error) {
 			return nil, ErrEmpty
 		case errors.Is(err, io.EOF):
 			remainingCount := maxNodeCount
-			return root, checkExpansion(root, 0, &remainingCount)
+			if err := checkExpansion(root, 0, &remainingCount); err != nil {
+				return nil, err
+			}
+			return root, expandMergeKeys(root)
 		case err != nil:
 			return nil, explainSyntaxError(data, err)
 		case IsNull(document.Content[0]):

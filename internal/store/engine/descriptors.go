@@ -2,11 +2,14 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // descriptorCache bounds the open descriptors of a directory, which has 131,072
@@ -98,6 +101,9 @@ func (f *cachedFile) acquireHandle(extraFlags int) (handle *os.File, err error) 
 		f.cache.admitFile(f)
 		for f.handle == nil {
 			f.handle, err = f.root.OpenFile(f.name, f.flags|extraFlags, 0o600)
+			if errors.Is(err, unix.EINVAL) && f.flags&unix.O_DIRECT != 0 {
+				return nil, fmt.Errorf("%w; the data directory needs a file system that supports O_DIRECT, such as ext4 or XFS", err)
+			}
 			if err != nil && (!isOutOfDescriptors(err) || !f.cache.evictOtherFile(f)) {
 				return nil, err
 			}

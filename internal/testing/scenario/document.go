@@ -68,8 +68,7 @@ type entry struct {
 	value field
 }
 
-// getEntries returns the entries of a mapping, followed by those of its merge
-// keys that it does not override. A null value is an empty mapping.
+// getEntries returns the entries of a mapping. A null value is an empty mapping.
 func (value field) getEntries() []entry {
 	if !value.isPresent() || yamlfile.IsNull(value.node) {
 		return nil
@@ -79,7 +78,6 @@ func (value field) getEntries() []entry {
 		return nil
 	}
 	var entries []entry
-	var mergedNodes []*yaml.Node
 	lineByKey := map[string]int{}
 	for pair := range slices.Chunk(value.node.Content, 2) {
 		key, node := yamlfile.ResolveAlias(pair[0]), yamlfile.ResolveAlias(pair[1])
@@ -89,22 +87,10 @@ func (value field) getEntries() []entry {
 			child.recordError("expected a key, found %s", describeNode(key))
 		case isDuplicate:
 			child.recordError("this key was already set on line %d", firstLine)
-		case key.Tag == "!!merge" && node.Kind == yaml.SequenceNode:
-			mergedNodes = node.Content
-		case key.Tag == "!!merge":
-			mergedNodes = []*yaml.Node{node}
 		default:
 			entries = append(entries, entry{key.Value, child})
 		}
 		lineByKey[key.Value] = pair[0].Line
-	}
-	for _, node := range mergedNodes {
-		for _, merged := range (field{yamlfile.ResolveAlias(node), node.Line, value.path, value.firstError}).getEntries() {
-			if _, isOverridden := lineByKey[merged.key]; !isOverridden {
-				lineByKey[merged.key] = merged.value.line
-				entries = append(entries, merged)
-			}
-		}
 	}
 	return entries
 }
