@@ -128,10 +128,6 @@ func (c *Core) indexGrantedDisks(placeholder *vm, h *host, assignment *nodepb.As
 			continue
 		}
 		placeholder.hasShownGrant, c.unknownVMsByDisk[spec.Id] = true, addItem(c.unknownVMsByDisk[spec.Id], report.VmId)
-		if d := c.disks[spec.Id]; d != nil && d.vm != nil && report.GrantNumber > d.getRecordedGrantNumber() {
-			d.vm.unrecordedStopNumber = max(d.vm.unrecordedStopNumber, report.GrantNumber)
-			c.vmQueue.Push(d.vm)
-		}
 	}
 }
 

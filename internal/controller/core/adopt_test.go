@@ -81,7 +81,7 @@ func TestAdoptedVMKeepsApartFromTheDeletedVMOfItsName(t *testing.T) {
 	successor := c.CreateVM("vm", "host-1").Spec
 	c.RestoreEtcd(backup)
 	c.WaitForVMCount(2)
-	c.WaitForVMState("vm", coretest.StateLost)
+	c.WaitForVMState("vm", apiv1.VmState_VM_STATE_UNKNOWN)
 	adopted := c.MigrateVM(fmt.Sprintf("vm-%016x", successor.Id), "host-0").Vm
 	require.Equal(t, fmt.Sprintf("vm-0-%016x", successor.Disks[0].Id), adopted.Spec.Disks[0].Name)
 }

@@ -27,7 +27,7 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 		}
 		c.save(h.Host)
 		c.queueHostAndVMs(h)
-		c.advanceUnreportedHost()
+		c.grants.AdvanceUnreportedHost()
 		// Any cordoned host may have been waiting for an acknowledgement from h.
 		c.queueCordonedHosts()
 		return 0, nil

@@ -50,11 +50,8 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	if err := c.checkNotInUse(d); err != nil {
 		return nil, err
 	}
-	if err := c.checkGeneration(d); err != nil {
-		return nil, err
-	}
-	c.applySurvey(d, survey)
-	if _, err := c.checkHolders(d, survey); err != nil {
+	permit, err := d.ledger.AuthorizeRecovery(survey)
+	if err != nil {
 		return nil, err
 	}
 	plan, err := c.storage.PlanRecovery(d.Disk, survey, request.Survivors)
@@ -70,10 +67,7 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	}
 	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
 		c.config.Logger.Warn("an operator has confirmed the recovery of a disk", "disk", d.Name, "segments", len(plan.View.Segments))
-		c.applyImportState(d, survey)
-		grantNumber := c.reserveDiskGrant(d, survey.HighestGrantNumber)
-		c.accountForGrants(d, survey)
-		c.storage.ApplyRecovery(plan, grantNumber)
+		d.ledger.ApplyRecovery(permit, survey, plan)
 		return d.Id, nil
 	})
 	plan.View.IsApplied = true
@@ -117,10 +111,10 @@ func (c *Core) adoptDisk(survey *segments.Survey, request *apiv1.AdoptDiskReques
 	if err := survey.RestoreSegments(value); err != nil {
 		return status.Error(codes.NotFound, err.Error())
 	}
-	// The survey may have had no quorum, so the disk's first use repeats this check.
-	if _, err := c.checkHolders(&disk{Disk: &segments.Disk{Disk: value}}, survey); err != nil {
+	if err := c.grants.AuthorizeAdoption(value, survey); err != nil {
 		return err
 	}
-	c.addAdoptedDisk(value)
+	record.MarkRestored(value) // Only its replicas know its grants.
+	c.indexDisk(c.storage.AddDisk(value))
 	return nil
 }

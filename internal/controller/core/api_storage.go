@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/segments"
 )
 
@@ -26,7 +27,7 @@ func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.
 			return 0, err
 		}
 		value.IsIncomplete = request.ImportDataBytes != nil
-		return c.addDisk(value).Id, nil
+		return c.indexDisk(c.storage.AddDisk(value)).Id, nil
 	})
 	if err != nil {
 		return query, err
@@ -48,10 +49,11 @@ func (c *Core) DeleteDisk(request *apiv1.DeleteDiskRequest) (query Query[*apiv1.
 		if d.vm != nil {
 			return 0, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
-		if err := c.checkGrants(checkForDeletion, d); err != nil {
+		permit, err := d.ledger.Authorize(grants.ForDeletion)
+		if err != nil {
 			return 0, err
 		}
-		c.removeDisk(d)
+		c.removeDisk(d, permit)
 		return d.Id, nil
 	})
 	if err != nil {

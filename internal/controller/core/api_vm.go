@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
@@ -85,14 +86,11 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 			if diskSpec.Id == 0 {
 				diskSpec.Id = c.createDisk(diskSpec.Name, diskSpec.SizeBytes).Id
 			}
-			value.LastGrantNumber = max(value.LastGrantNumber, c.disks[diskSpec.Id].LastGrantNumber)
 		}
-		// The earlier grants of its disks were not issued for this VM.
-		value.StoppedGrantNumber = value.LastGrantNumber
 		v := c.addVM(value)
 		c.attachDisks(v)
+		v.grants.ContinueDiskCounters()
 		c.ensureVariablesDisk(v)
-		c.skipOtherDisksGrants(v)
 		c.requestStart(v, request.Host)
 		return spec.Id, nil
 	})
@@ -148,7 +146,8 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		if d.vm != nil {
 			return nil, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
-		if err := cmp.Or(c.checkGrants(checkForGrant, d), c.checkImportsComplete(d)); err != nil {
+		_, err = d.ledger.Authorize(grants.ForGrant)
+		if err = cmp.Or(err, d.ledger.EnsureImportComplete()); err != nil {
 			return nil, err
 		}
 		diskSpec.Id, diskSpec.SizeBytes = d.Id, d.SizeBytes
@@ -186,23 +185,20 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) (err error) {
 		switch a := v.attempt; {
-		case v.Stop != nil && !v.isStopOnlyUnmarked():
+		case v.Stop != nil:
 			return newStateError("VM %q is stopping", request.Name)
 		case v.Start != nil || c.getOwnerReport(v).GetState() == copyRunning:
-			c.allowStart(v)
+			v.grants.AllowStart()
 			return nil
 		case a != nil && a.source.reports[v.Spec.Id].GetState() == copyReleased:
 			return newStateError("VM %q is paused by migration %s; `migration resolve %s --restart` discards that copy and starts it",
 				request.Name, formatID(a.Id), formatID(a.Id))
 		case !v.IsActive && a == nil:
-			err = cmp.Or(c.checkImportsComplete(v.disks...), c.checkPlacement(v, request.Host))
+			err = cmp.Or(v.grants.EnsureImportsComplete(), c.checkPlacement(v, request.Host))
 		case request.Host != "":
 			_, err = c.findHost(request.Host)
 		}
 		if err == nil {
-			if v.Stop != nil {
-				v.edit().Stop, v.edit().IsLost, v.edit().Reason, v.edit().StopFailure = nil, false, "", stopWithdrawnReason
-			}
 			c.requestStart(v, request.Host)
 		}
 		return err
@@ -230,12 +226,12 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 		if !request.Force && (v.IsActive || v.Start != nil || v.attempt != nil) {
 			return newStateError("VM %q is not stopped; stop it first, or use force", request.Name)
 		}
-		if !request.Force && v.isStale() {
+		if !request.Force && v.grants.IsStale() {
 			reason, remedy := c.explainStaleness(v)
 			return newStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
 		}
 		if !request.Force {
-			if err := c.checkGrants(selectStopCheck(request.DeleteDisks), v.disks...); err != nil {
+			if _, err := v.grants.AuthorizeStop(request.DeleteDisks); err != nil {
 				return err
 			}
 		}
@@ -245,9 +241,6 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 		return nil
 	})
 	return Query[*apiv1.DeleteVmResponse]{Topics: []Topic{{vmID: vmID}}, Poll: func() (*apiv1.DeleteVmResponse, bool, error) {
-		if v := c.vms[vmID]; v != nil && v.Stop == nil {
-			return nil, false, status.Errorf(codes.Aborted, "VM %q runs under a grant that the records lacked, so it was not deleted; repeat the command to delete it", request.Name)
-		}
 		return &apiv1.DeleteVmResponse{}, c.vms[vmID] == nil, nil
 	}}, err
 }

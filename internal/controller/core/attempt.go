@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
@@ -91,7 +92,9 @@ func (c *Core) openAttempt(v *vm, a *attempt) {
 
 // startAttempt issues the grant of a handoff to destination. migration names what asked for it.
 func (c *Core) startAttempt(v *vm, destination *host, migration *apiv1.Migration) {
-	holder := c.issueGrant(v, destination)
+	permit, _ := v.grants.AuthorizeMigration() // The caller has waited for it, and IssueGrant accepts no other.
+	c.ensureVariablesDisk(v)
+	holder := v.grants.IssueGrant(permit, destination.Host, c.newID())
 	migration.Id, migration.Destination, migration.GrantNumber = holder.AttemptId, holder.Host, holder.GrantNumber
 	c.createAttempt(v, migration).edit().DestinationBootId = holder.BootId
 }
@@ -138,7 +141,7 @@ func (c *Core) requireCancellation(v *vm, source *host, attemptID uint64) {
 func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 	if v := c.vms[result.VmId]; v != nil {
 		if a := v.attempt; a != nil && a.Id == result.AttemptId && a.source == h && a.Result == nil {
-			c.noteRefusedGrant(v, a.GrantNumber, result.HighestGrantNumber)
+			v.grants.ApplyRefusal(a.GrantNumber, result.HighestGrantNumber)
 		}
 		c.noteReportedGrant(v, h, max(result.GrantNumber, result.HighestGrantNumber))
 		c.vmQueue.Push(v)
@@ -243,12 +246,16 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	} else if a.destination == nil {
 		return source.isConnected()
 	}
-	c.sendOnce(k, func() *nodepb.HostCommand {
-		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Migrate{Migrate: &nodepb.StartAttempt{
-			Assignment: c.buildAssignment(v, ownership.GetDestinationHolder(a.stored), a.Source), Options: a.Options,
-			Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
-		}}}
-	})
+	if !k.isSent() {
+		if permit, err := v.grants.Authorize(grants.ForGrant); !c.waitForGrants(v, err) {
+			c.sendOnce(k, func() *nodepb.HostCommand {
+				return &nodepb.HostCommand{Body: &nodepb.HostCommand_Migrate{Migrate: &nodepb.StartAttempt{
+					Assignment: v.buildAssignment(permit, ownership.GetDestinationHolder(a.stored), a.Source), Options: a.Options,
+					Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
+				}}}
+			})
+		}
+	}
 	if a.stored.IsCancelRequested || v.Stop != nil || isReported && a.Phase <= apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && c.hasTimedOut(a) {
 		c.requireCancellation(v, source, a.Id)
 	}

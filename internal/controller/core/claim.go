@@ -28,13 +28,13 @@ func (v *vm) isBoundTo(h *host) bool {
 // noteReportedGrant follows each message of h that names a grant of v.
 func (c *Core) noteReportedGrant(v *vm, h *host, grantNumber uint32) {
 	if v.isBoundTo(h) {
-		c.noteGrantNumber(v, grantNumber)
+		v.grants.ApplyReportedNumber(grantNumber)
 	} else if grantNumber > v.LastGrantNumber && v.surveyedSessions[h] != h.session {
 		if v.surveyedSessions == nil {
 			v.surveyedSessions = map[*host]Session{}
 		}
 		v.surveyedSessions[h] = h.session
-		c.reopenAccounts(v.disks...)
+		v.grants.Invalidate()
 	}
 }
 

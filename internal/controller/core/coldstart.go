@@ -7,10 +7,10 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 
-	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
@@ -25,16 +25,8 @@ const (
 
 // requestStart is for an operator's order.
 func (c *Core) requestStart(v *vm, requestedHost string) {
-	c.allowStart(v)
+	v.grants.AllowStart()
 	c.queueStart(v, requestedHost)
-	c.surveyUnaccountedDisks(v)
-}
-
-// extendStartCoverage records that the grants of survey predate a start that was ordered in this term.
-func (c *Core) extendStartCoverage(v *vm, survey *segments.Survey) {
-	if start := v.Start; start != nil && v.isMeantToRun && survey.HighestGrantNumber > start.CoveredGrantNumber {
-		v.edit().Start.CoveredGrantNumber = survey.HighestGrantNumber
-	}
 }
 
 func (c *Core) queueStart(v *vm, requestedHost string) {
@@ -52,20 +44,17 @@ func (c *Core) advanceStart(v *vm) {
 		c.abandonStart(v)
 		return
 	}
-	if c.isAwaitingHolders(v, checkForStart) {
+	permit, err := v.grants.Authorize(grants.ForGrant)
+	if c.waitForGrants(v, err) {
 		return
 	}
-	if v.LastGrantNumber <= start.CoveredGrantNumber && start.CoveredGrantNumber != 0 {
-		// The disks are accounted for, and have had no grant since an earlier leader accepted the start.
-		c.allowStart(v)
-	}
-	if v.NeedsManualStart {
+	if v.grants.NeedsManualStart() {
 		v.edit().Reason = "a start was cancelled: " + outdatedRecordReason
 		c.abandonStart(v)
 		return
 	}
-	if err := c.checkImportsComplete(v.disks...); err != nil {
-		if v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, status.Convert(err).Message()); slices.ContainsFunc(v.disks, c.isBeingCopied) {
+	if err := v.grants.EnsureImportsComplete(); err != nil {
+		if v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, status.Convert(err).Message()); v.grants.HasImageTransfer() {
 			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 		} else {
 			// A pending start would refuse the import that completes the disk.
@@ -74,7 +63,7 @@ func (c *Core) advanceStart(v *vm) {
 		}
 		return
 	}
-	if start.Target == nil && !c.chooseStartTarget(v) {
+	if start.Target == nil && !c.chooseStartTarget(v, permit) {
 		return
 	}
 	target := c.getOrAddHost(start.Target.Host)
@@ -100,7 +89,7 @@ func (c *Core) advanceStart(v *vm) {
 			}
 		}
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{
-			Start: &nodepb.StartCopy{Assignment: c.buildAssignment(v, start.Target, ""), ClearedHosts: slices.Clone(start.RequiredHosts)},
+			Start: &nodepb.StartCopy{Assignment: v.buildAssignment(permit, start.Target, ""), ClearedHosts: slices.Clone(start.RequiredHosts)},
 		}}
 	})
 	if k.reply != nil {
@@ -108,7 +97,7 @@ func (c *Core) advanceStart(v *vm) {
 	}
 }
 
-func (c *Core) chooseStartTarget(v *vm) bool {
+func (c *Core) chooseStartTarget(v *vm, permit grants.Permit) bool {
 	start := v.Start
 	if !c.isSchedulingEnabled {
 		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
@@ -128,9 +117,10 @@ func (c *Core) chooseStartTarget(v *vm) bool {
 		c.failStart(v, err.Error())
 		return false
 	}
-	v.edit().Start.Target = c.issueGrant(v, target)
+	c.ensureVariablesDisk(v)
+	v.edit().Start.Target = v.grants.IssueGrant(permit, target.Host, c.newID())
 	v.edit().StartGrantNumber = start.Target.GrantNumber
-	if v.Owner != nil && !v.hasOwnerReportedEnd() {
+	if v.Owner != nil && !v.grants.HasOwnerReportedEnd() {
 		v.edit().Start.RequiredHosts = addItem(start.RequiredHosts, v.Owner.Host)
 	}
 	// The next VM must see this one's memory as used.
@@ -162,7 +152,7 @@ const maxRequiredHostCount = 2048
 
 func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 	start := v.Start
-	c.noteRefusedGrant(v, start.Target.GrantNumber, reply.HighestGrantNumber)
+	v.grants.ApplyRefusal(start.Target.GrantNumber, reply.HighestGrantNumber)
 	requiredCount := len(start.RequiredHosts)
 	if count := requiredCount + len(reply.UnclearedHosts); len(reply.UnclearedHosts) > 0 && count > maxRequiredHostCount {
 		c.failStart(v, fmt.Sprintf("the start on %s failed: it says that %d hosts might run the VM, expected at most %d", start.Target.Host, count, maxRequiredHostCount))
@@ -181,7 +171,7 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 	// A success would have followed a report that ended the start.
 	if reply.HighestGrantNumber == 0 && v.Owner.GetGrantNumber() < start.Target.GrantNumber {
 		// A repeated start whose copy has already run and ended is refused as stale.
-		c.skipUnusedGrant(start.Target.GrantNumber, v.disks)
+		v.grants.SkipUnusedGrant(start.Target.GrantNumber)
 	}
 	c.failStart(v, fmt.Sprintf("the start on %s failed: %s", start.Target.Host, truncateReason(reply.Error)))
 }

@@ -116,7 +116,7 @@ func TestFailedStartSupersedesOnlyTheHostsThatItPresumedDown(t *testing.T) {
 			c.MigrateVM("vm", "host-1")
 			c.SetReachable(c.Hosts[1], false)
 			c.Hosts[0].PowerOff()
-			c.RestoreEtcd(backup)
+			c.RollBackUndetected(backup)
 			c.ConfirmDown(c.Hosts[0])
 			c.Hosts[2].FailsLaunches = true
 			failStart(c)

@@ -161,7 +161,7 @@ func (c *Core) Settle() {
 	c.enableSupportedFeatures()
 	for {
 		c.endGroup()
-		if !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.diskQueue.RunNext(c.reconcileDisk) &&
+		if !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.grants.ReconcileNext() &&
 			!c.hostQueue.RunNext(c.reconcileHost) && !c.waveQueue.RunNext(c.reconcileWave) {
 			return
 		}

@@ -144,7 +144,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	c.hostsByName.Set(name, h)
 	c.applyReleaseMark(h, hello.ReleaseMark)
 	c.noteNodeTerm(name, func() record.Record { return h.Host }, hello.HighestTerm)
-	c.advanceUnreportedHost()
+	c.grants.AdvanceUnreportedHost()
 	for _, report := range hello.Copies {
 		c.applyCopyReport(h, report)
 		c.endGroup() // Together, the reports can exceed one request to etcd.

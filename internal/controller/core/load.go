@@ -67,8 +67,6 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	if err := c.loadAttempts(records); err != nil {
 		return nil, err
 	}
-	_, c.unreportedHost, _ = c.hostsByName.Min()
-	c.advanceUnreportedHost()
 	return c, nil
 }
 
@@ -106,6 +104,7 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 func (c *Core) Start(now time.Time) {
 	c.clock.Restart(now)
 	c.startTime = now
+	c.grants.Start()
 	c.indexHostless()
 	for _, a := range c.residentAttempts.Values() {
 		c.watchDiskImpact(a)

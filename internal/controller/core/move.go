@@ -27,7 +27,7 @@ func (c *Core) advanceMove(v *vm) {
 	}
 	move := v.Move
 	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations)
-	if err == nil && c.isAwaitingMigrationGrant(v) {
+	if err == nil && c.waitForMigrationGrant(v) {
 		err = errors.New(v.wait.Message)
 	}
 	v.placementDeadline = cmp.Or(v.placementDeadline, c.clock.Now().Add(placementTimeout))

@@ -46,7 +46,7 @@ func (c *Core) reconcileOwnership(v *vm) {
 		if !hasSuccessor {
 			if v.attempt == nil && !owner.hasLostBoot(v.Owner.BootId) {
 				// The copy did not end there, or the owner would have said so.
-				c.markHandedOn(v)
+				v.grants.MarkUnrecordedMigration()
 			}
 			c.endOwner(v, decision.OwnerEndReason, true)
 		}
@@ -68,7 +68,7 @@ func (c *Core) applyCopyAction(v *vm, h *host, action ownership.Action) {
 	switch report := h.reports[v.Spec.Id]; action {
 	case ownership.Keep:
 		c.requireSegmentUpdates(v, h)
-		c.markImportsComplete(v)
+		v.grants.MarkImportsComplete()
 		if h == c.getOwner(v) && v.attempt == nil && report.OutgoingAttemptId != 0 {
 			c.handleUnexpectedAttempt(v, h, report)
 		}
@@ -97,19 +97,10 @@ func (c *Core) getOwnerReport(v *vm) *nodepb.CopyReport {
 }
 
 func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
-	isStopObsolete := v.isStopOlderThan(report.GrantNumber)
-	c.noteGrantNumber(v, report.GrantNumber)
+	v.grants.ApplyReportedNumber(report.GrantNumber)
 	delete(v.claims, h)
 	v.Owner = ownership.Host{Host: h.Host, Report: report}.GetHolder()
 	v.IsActive, v.IsLost, v.Reason = true, false, ""
-	for _, d := range v.disks {
-		if d.NeedsStopMark {
-			c.diskQueue.Push(d) // The mark of the previous boot is obsolete.
-		}
-	}
-	if isStopObsolete {
-		c.dropObsoleteStop(v)
-	}
 	v.FailedAttemptCount, v.FailedDestinations, v.retryTime = 0, nil, time.Time{}
 	switch a := v.attempt; {
 	case a != nil && a.Id == report.AttemptId:
@@ -130,7 +121,7 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 // endOwner records that the owner's copy is gone. An open attempt writes the VM when it closes.
 func (c *Core) endOwner(v *vm, reason string, isLost bool) {
 	v.IsActive, v.IsLost, v.Reason = false, isLost, reason
-	c.queueEarlySurveys(v.disks...)
+	v.grants.QueueEarlySurveys()
 	if v.attempt == nil {
 		c.save(v.Vm)
 		c.reportIfLost(v, nil)

@@ -2,6 +2,8 @@ package core
 
 import (
 	"time"
+
+	"drainless/internal/controller/core/grants"
 )
 
 const (
@@ -18,9 +20,9 @@ type restartBackoff struct {
 }
 
 // restartLostVM requests an ordinary cold start, which waits for the hosts' binding answers.
-// It first asks the replicas, since an operator may have stopped the VM under records that are lost.
 func (c *Core) restartLostVM(v *vm) {
-	if c.isAwaitingHolders(v, checkForStart) {
+	// The survey may show that the VM has booted or stopped under records that are lost.
+	if _, err := v.grants.Authorize(grants.ForGrant); v.grants.NeedsManualStart() || c.waitForGrants(v, err) {
 		return
 	}
 	backoff := &v.restarts

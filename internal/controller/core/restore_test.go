@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +30,7 @@ func TestStoppedVMDoesNotStartByItselfAfterARestore(t *testing.T) {
 		"stop":     func(c *coretest.Cluster) { c.StopAndWait("vm") },
 		"deletion": func(c *coretest.Cluster) { c.DeleteKeepingDisks("vm") },
 		"stop without a store quorum": func(c *coretest.Cluster) {
-			c.RequireUnconfirmedStop()
+			c.StopWithoutQuorum()
 			c.RestartController(0)
 			c.Stores[0].Start()
 			c.Sleep(10 * time.Second)
@@ -49,7 +48,7 @@ func TestStoppedVMDoesNotStartByItselfAfterARestore(t *testing.T) {
 					c.Sleep(time.Minute)
 					c.RequireRunningHosts(created)
 					require.Contains(t, c.GetVM("vm").Reason, "does not start by itself")
-					require.Equal(t, coretest.StateStopped, c.GetVM("vm").State)
+					require.Equal(t, apiv1.VmState_VM_STATE_UNKNOWN, c.GetVM("vm").State)
 					c.RestartController(0)
 				}
 
@@ -104,7 +103,7 @@ func TestDeletedVMDoesNotTakeItsDiskFromItsSuccessor(t *testing.T) {
 		successor := coretest.MustCall(c, (*core.Core).CreateVM, newRequestWithDisk("new", "host-1", "old-0"))
 		c.RestoreEtcd(backup)
 		c.Sleep(time.Minute)
-		require.Equal(t, coretest.StateStopped, c.GetVM("old").State)
+		require.Equal(t, apiv1.VmState_VM_STATE_UNKNOWN, c.GetVM("old").State)
 		coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "old"})
 		c.Sleep(time.Minute)
 		require.Contains(t, c.GetVM("old").Reason, "a VM that has no record")
@@ -439,24 +438,28 @@ func TestVMThatWasDeletedSinceTheBackupIsNotListedAsLost(t *testing.T) {
 		c.RestoreEtcd(backup)
 		c.Sleep(time.Second)
 		lost := coretest.Read(c, (*core.Core).ListVMs, &apiv1.ListVmsRequest{States: []apiv1.VmState{coretest.StateLost}}).Vms
-		require.Len(t, lost, 1)
-		require.Equal(t, "lost", lost[0].Spec.Name)
+		require.Empty(t, lost)
+		for _, v := range c.ListVMs() {
+			require.Equal(t, apiv1.VmState_VM_STATE_UNKNOWN, v.State)
+			require.Contains(t, v.Remedy, "`vm start ")
+		}
+		c.StopAndWait("deleted")
+		require.Equal(t, coretest.StateStopped, c.GetVM("deleted").State)
+		c.RequireRunningHosts(c.StartVM("lost", ""), "host-0")
 	})
 }
 
-func TestStopRepeatsAMarkThatReachedNoQuorum(t *testing.T) {
+func TestStopThatLosesItsStoreNodesSurvivesARestore(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 2, 3)
 	created := c.CreateRestartingVM("vm", "host-0")
 	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true})
-	c.WaitUntil("the mark is sent", func() bool { return c.GetVM("vm").Reason == "waiting for the store nodes to record the stop" })
 	for _, s := range c.Stores {
 		s.Kill()
 	}
-	c.WaitUntil("the mark has failed", func() bool { return strings.Contains(c.GetVM("vm").Reason, "no disk has a quorum") })
+	c.WaitForVMState("vm", coretest.StateStopped)
 	for _, s := range c.Stores {
 		s.Start()
 	}
-	c.WaitForVMState("vm", coretest.StateStopped)
 	c.WaitForRedundancy()
 
 	c.StartVM("vm", "host-0")

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/testing/knownissue"
 )
 
 // requireLastingRefusal requires that neither a timeout nor a failover lets the disk get a grant.
@@ -127,7 +125,7 @@ func TestRecoveryAfterARestoreOutranksOneThatTheRecordsLack(t *testing.T) {
 	require.Equal(t, []string{"store-1", "store-5", "store-6"}, c.GetDisk("vm-0").Stores)
 }
 
-func TestFailoverWaitsForAbsentStoresOnlyAfterTheRestartOfAQuorum(t *testing.T) {
+func TestOnlyANewGenerationWaitsForAbsentStores(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 5)
 	c.CreateDisks(1)
 	c.SwitchStores(c.Stores[3:], nil)
@@ -138,6 +136,8 @@ func TestFailoverWaitsForAbsentStoresOnlyAfterTheRestartOfAQuorum(t *testing.T) 
 	}
 	c.RestartController(0)
 	c.SwitchStores(c.Stores[:3], c.Stores[:3])
+	c.GrantDisk("disk-0")
+	c.RestoreEtcd(c.TakeSnapshot())
 	requireLastingRefusal(c, "disk-0", "`store confirm-down store-3`")
 	c.GrantDisk(c.CreateEmptyDisk("new").Name)
 	coretest.MustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-3"})
@@ -153,11 +153,7 @@ func TestDiscardedReplicasGetNoGrantAfterAnUnmarkedRestore(t *testing.T) {
 func TestRecoveryOnUnrecordedStoresOutlivesAnUnmarkedRestore(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
 	c.RestoreWithDiscardedReplicas(c.TakeSnapshot)
-	var violation error
-	if _, err := coretest.Call(c, coretest.RequestDiskGrant, &apiv1.GrantDiskRequest{Name: "vm-0"}); err == nil {
-		violation = errors.New("the leader issued a grant for the generation that a recovery has discarded")
-	}
-	knownissue.ExpectFailure(t, "restore-forgets-recovery", violation)
+	requireLastingRefusal(c, "vm-0", "`store confirm-down store-2`")
 }
 
 func TestRecoveryWithoutPartitionedVotersOutlivesAnUnmarkedRestore(t *testing.T) {
@@ -172,11 +168,7 @@ func TestRecoveryWithoutPartitionedVotersOutlivesAnUnmarkedRestore(t *testing.T)
 	c.SwitchStores(c.Stores[2:], nil)
 	clear(c.Unreachable)
 	c.RestoreEtcd(snapshot)
-	var violation error
-	if _, err := coretest.Call(c, coretest.RequestDiskGrant, &apiv1.GrantDiskRequest{Name: "disk-0"}); err == nil {
-		violation = errors.New("the leader issued a grant for the generation that a recovery has discarded")
-	}
-	knownissue.ExpectFailure(t, "restore-forgets-recovery", violation)
+	requireLastingRefusal(c, "disk-0", "`store confirm-down store-2`")
 }
 
 func TestFailoverDuringTheMaintenanceOfTwoStoresBlocksNoGrant(t *testing.T) {

@@ -9,7 +9,7 @@ func (c *Core) QueueAllObjects() {
 		c.vmQueue.Push(v)
 	}
 	for _, d := range c.disksByName.Values() {
-		c.diskQueue.Push(d)
+		d.ledger.QueueEarlySurvey()
 	}
 	for _, h := range c.hostsByName.Values() {
 		c.hostQueue.Push(h)

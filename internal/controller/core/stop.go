@@ -21,7 +21,6 @@ const (
 	// latePowerOffTimeout is how long after a reboot's timeout a power-off still completes it. systemd gives a shutdown as long.
 	latePowerOffTimeout = 30 * time.Minute
 	stopFailurePrefix   = "the last stop failed: "
-	stopWithdrawnReason = "`vm start` withdrew the stop before a disk had recorded it"
 )
 
 // StopVM implements the operator API.
@@ -57,8 +56,6 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; %s; `vm reboot %[1]s --force` kills and boots it", request.Name, v.StopFailure, c.describeLatePowerOff(v))
 		case v.Stop == nil && v.mayRun():
 			return false, status.Errorf(codes.Aborted, "VM %q still runs: %s; `vm stop %s --force` kills it", request.Name, cmp.Or(v.StopFailure, "it was started again"), request.Name)
-		case v.Stop == nil && v.StopFailure == stopWithdrawnReason:
-			return false, status.Errorf(codes.Aborted, "the guest of VM %q has ended, but %s", request.Name, stopWithdrawnReason)
 		case v.Stop != nil && c.clock.IsDeadlineReached(deadline.Add(stopReplyDelay)):
 			reason, remedy := c.explainVM(v)
 			return false, status.Errorf(codes.Aborted, "VM %q has not stopped within %s, and the stop stays requested: %s; %s",
@@ -87,7 +84,6 @@ func (c *Core) describeLatePowerOff(v *vm) string {
 // handlePowerOff follows a power-off of the guest for which no stop is pending.
 func (c *Core) handlePowerOff(v *vm) {
 	if c.clock.Now().UnixNano() >= v.RebootDeadlineUnixNs {
-		c.requestStopMark(v)
 		return
 	}
 	v.edit().Stop, v.edit().StopFailure, v.edit().RebootDeadlineUnixNs = &record.StopRequest{Restart: true}, "", 0
@@ -110,10 +106,8 @@ func (c *Core) checkRestart(v *vm) error {
 }
 
 func (c *Core) requestStop(v *vm) {
-	v.edit().Stop = cmp.Or(v.Stop, &record.StopRequest{})
-	v.orderedStop, v.edit().StopFailure, v.edit().RebootDeadlineUnixNs = v.Stop, "", 0
-	v.edit().Stop.RequiresMark = v.Stop.RequiresMark || v.mayRestartAfterRollback()
-	c.beginStopCoverage(v)
+	edited := v.edit()
+	edited.Stop, edited.StopFailure, edited.RebootDeadlineUnixNs = cmp.Or(v.Stop, &record.StopRequest{}), "", 0
 }
 
 // advanceStop ends the VM's copy once no attempt or cold start can create another.
@@ -129,7 +123,11 @@ func (c *Core) advanceStop(v *vm) {
 			c.vmQueue.Push(v)
 		}
 	}
-	if v.IsActive || v.attempt != nil || v.isStale() || c.isAwaitingHolders(v, selectStopCheck(v.Stop.GetDeleteDisks())) {
+	if v.IsActive || v.attempt != nil || v.grants.IsStale() {
+		return
+	}
+	permit, err := v.grants.AuthorizeStop(v.Stop.GetDeleteDisks())
+	if c.waitForGrants(v, err) {
 		return
 	}
 	if target := v.Start.GetTarget(); target != nil {
@@ -140,7 +138,7 @@ func (c *Core) advanceStop(v *vm) {
 				return
 			}
 			if k.reply.IsGrantUnused {
-				c.skipUnusedGrant(target.GrantNumber, v.disks)
+				v.grants.SkipUnusedGrant(target.GrantNumber)
 			}
 		}
 		v.edit().HasUnconfirmedCopy = v.HasUnconfirmedCopy || h.IsConfirmedDown
@@ -149,12 +147,10 @@ func (c *Core) advanceStop(v *vm) {
 		v.edit().Start, v.edit().StoppedGrantNumber = nil, max(v.StoppedGrantNumber, v.LastGrantNumber)
 	}
 	request := v.Stop
-	if (request.DeleteVm || !request.Restart) && c.isAwaitingStopMark(v) {
-		return
-	}
+	v.grants.CollectFinalPositions()
 	v.edit().Stop, v.edit().IsLost, v.edit().Reason = nil, false, ""
 	if request.DeleteVm {
-		c.removeVM(v, request.DeleteDisks)
+		c.removeVM(v, request.DeleteDisks, permit)
 	} else if request.Restart {
 		v.edit().IsLost = true // If the start fails, nobody has asked for the VM to be stopped.
 		c.queueStart(v, "")

@@ -6,8 +6,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/segments"
-	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
@@ -19,7 +19,7 @@ type storageState struct {
 	storage     *segments.Manager
 	disks       map[uint64]*disk
 	disksByName btree.Map[string, *disk]
-	diskQueue   workqueue.Queue[*disk]
+	grants      *grants.Manager
 }
 
 func newStorageState(diskCount int) storageState {
@@ -31,6 +31,7 @@ func (c *Core) loadStores(records []record.Record) {
 		Environment: storageEnvironment{c}, Writes: c.writes, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
 		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds,
 	}, selectRecords[*record.Store](records))
+	c.grants = newGrantManager(c)
 }
 
 // ConnectStore answers the Hello that starts session.
@@ -88,7 +89,15 @@ func (e storageEnvironment) NotifyDisk(diskID uint64, hasNewConfiguration bool) 
 }
 
 func (e storageEnvironment) HasGrantEnded(diskID uint64, grantNumber uint32) bool {
-	return e.c.hasGrantEnded(e.c.disks[diskID], grantNumber)
+	return e.c.disks[diskID].ledger.HasGrantEnded(grantNumber)
+}
+
+func (e storageEnvironment) IsDiskUnusedSince(diskID uint64, grantNumber uint32) bool {
+	return e.c.disks[diskID].ledger.IsUnusedSince(grantNumber)
+}
+
+func (e storageEnvironment) EndOverdueGrant(diskID uint64) {
+	e.c.disks[diskID].ledger.EndOverdueOperatorGrant()
 }
 
 func (e storageEnvironment) IsMachineUnderMaintenance(machine *nodepb.Origin) bool {

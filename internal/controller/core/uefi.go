@@ -47,7 +47,9 @@ func (c *Core) ensureVariablesDisk(v *vm) {
 		return
 	}
 	writes.Edit(c.writes, v.Vm).VariablesDiskGrantNumber = v.LastGrantNumber + 1
-	c.replaceVariablesDisk(v, c.createDisk(v.Spec.Name+variablesDiskSuffix, apiv1.UEFIVariablesDiskBytes))
+	created := c.createDisk(v.Spec.Name+variablesDiskSuffix, apiv1.UEFIVariablesDiskBytes)
+	created.SkipUnusedGrants(0, v.LastGrantNumber)
+	c.replaceVariablesDisk(v, created)
 }
 
 // adoptVariablesDisk gives v the disk, if any, of an owner that its record lacked. The record may predate that disk.
@@ -75,7 +77,7 @@ func (c *Core) removeVariablesDisk(v *vm) {
 	if spec := v.Spec.UefiVariablesDisk; spec != nil {
 		removed := c.disks[spec.Id]
 		removed.vm = nil
-		c.removeDisk(removed)
+		c.removeDisk(removed, v.grants.DetachPrivateDisk(removed.ledger))
 		c.replaceVariablesDisk(v, nil)
 	}
 }
@@ -87,6 +89,7 @@ func (c *Core) replaceVariablesDisk(v *vm, d *disk) {
 	if d != nil {
 		spec.UefiVariablesDisk = &apiv1.DiskSpec{Id: d.Id, Name: d.Name, SizeBytes: d.SizeBytes}
 		v.disks, d.vm = append(v.disks, d), v
+		v.grants.AttachDisk(d.ledger)
 	}
 	writes.Edit(c.writes, v.Vm).Spec = spec
 }

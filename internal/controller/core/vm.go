@@ -2,11 +2,11 @@ package core
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/timers"
@@ -15,14 +15,11 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/rpc/vdisk"
 )
 
 const (
 	// orphanCleanupDelay is how long the hosts get to remove a leftover copy themselves.
 	orphanCleanupDelay = 3 * time.Second
-	// maxReportedGrantNumber keeps a corrupt report from exhausting a disk's grant numbers.
-	maxReportedGrantNumber = math.MaxInt32
 )
 
 const (
@@ -35,6 +32,7 @@ type vm struct {
 	workqueue.Entry
 	writes *writes.Group
 	disks  []*disk
+	grants *grants.Set
 	// attempt is the open attempt. A VM has at most one, and no cold start proceeds during it.
 	attempt *attempt
 
@@ -53,16 +51,6 @@ type vm struct {
 	// claims and surveyedSessions are about the hosts that report it and are not bound to it.
 	claims           map[*host]claim
 	surveyedSessions map[*host]Session
-	// isMeantToRun is set once this term has seen the VM run, or an operator start it.
-	isMeantToRun bool
-	// stalenessSaveTime is when to save that its record is no longer stale, or zero.
-	stalenessSaveTime time.Time
-	// unrecordedStopNumber is a grant that its record lacked, and that proves its end: of a stop, an import, an export or another VM.
-	unrecordedStopNumber uint32
-	// orderedStop is the last stop that an operator has ordered in this term, and markedStop the last that has requested a mark.
-	orderedStop, markedStop *record.StopRequest
-	// stopMarkNumber is the grant that this term has reserved for the marks of its last stop, or zero.
-	stopMarkNumber uint32
 	// alarm queues it, and retryTime is the end of its backoff.
 	alarm     timers.Alarm
 	retryTime time.Time
@@ -83,10 +71,7 @@ func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 			return spec
 		}
 		v.disks[index].vm = v
-	}
-	c.queueEarlySurveys(v.disks...)
-	if v.isPowerOffUnmarked() {
-		c.vmQueue.Push(v)
+		v.grants.AttachDisk(v.disks[index].ledger)
 	}
 	return nil
 }
@@ -98,9 +83,7 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	c.indexNICs(v)
 	c.indexUnfencedSources(v)
 	c.counts.vmsByState[v.shownState]++
-	if v.isStale() {
-		c.staleVMs = append(c.staleVMs, v)
-	}
+	v.grants = c.grants.NewSet(value, grantsVM{c, v})
 	c.joinGroup(v)
 	c.updateIndexes(v)
 	if v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
@@ -119,21 +102,18 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	if hasCopy(report) {
 		return
 	}
-	c.recordEndedGrants(v, h, report)
+	v.grants.RecordEndedGrants(h.Host, report)
 	if report.HasDamagedRecord && c.getOwner(v) == h {
 		c.endOwner(v, "its record on "+h.Name+" was damaged, and its copy there has ended", true)
 	}
-	if !report.HasEndedHere {
-		c.saveCopyStates(v, h, report)
-		return
-	}
-	c.saveStartStates(v, h, report)
-	if a := v.attempt; a != nil && a.destination == h && a.Id == report.AttemptId && a.GrantNumber == report.GrantNumber && !a.stored.HasArrived {
+	if a := v.attempt; report.HasEndedHere && a != nil && a.destination == h && a.Id == report.AttemptId && a.GrantNumber == report.GrantNumber && !a.stored.HasArrived {
 		testhook.MarkBranch("controller.ended_before_first_report")
 		c.setOwner(v, h, report)
 	}
-	if c.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber {
-		c.saveCopyStates(v, h, report)
+	if err := v.grants.SaveStoreStates(h.Name, report); err != nil {
+		c.config.Logger.Warn("ignoring a host's store state", "host", h.Name, "error", err)
+	}
+	if report.HasEndedHere && c.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber {
 		c.endOwner(v, describeEnd(h, report), report.GuestState != apiv1.GuestState_GUEST_STATE_POWERED_OFF)
 		if !v.IsLost && v.Stop == nil {
 			c.handlePowerOff(v)
@@ -152,7 +132,6 @@ func (c *Core) reconcileVM(v *vm) {
 	v.wait, v.isLimited = lifecycle.Wait{}, false
 	c.reconcileOwnership(v)
 	c.updateStaleness(v)
-	c.applyUnrecordedStop(v)
 	isOwnerUndecided := !v.IsActive && c.isAwaitingDescription(v)
 	if v.attempt != nil && !isOwnerUndecided {
 		c.advanceAttempt(v)
@@ -161,10 +140,6 @@ func (c *Core) reconcileVM(v *vm) {
 		c.releaseUnfencedSources(v)
 	}
 	action := c.updateIntent(v, isOwnerUndecided)
-	if action != lifecycle.AdvanceStop && !isOwnerUndecided && v.attempt == nil && v.isPowerOffUnmarked() {
-		c.waitForPowerOffMark(v)
-		action = lifecycle.AwaitReport
-	}
 	var readyWave *wave
 	switch action {
 	case lifecycle.AdvanceStop:
@@ -184,14 +159,13 @@ func (c *Core) reconcileVM(v *vm) {
 	c.config.Sink.Notify(Topic{vmID: v.Spec.Id})
 }
 
-func (c *Core) removeVM(v *vm, deleteDisks bool) {
+// removeVM needs permit only for deleteDisks.
+func (c *Core) removeVM(v *vm, deleteDisks bool, permit grants.Permit) {
+	c.removeVariablesDisk(v)
+	v.grants.DetachDisks()
 	for _, d := range v.disks {
-		d.LastGrantNumber = d.getRecordedGrantNumber()
-		d.vm, d.RecordedGrantNumber, d.ExactGrantNumber = nil, nil, min(d.ExactGrantNumber, d.LastGrantNumber)
-		if deleteDisks || d.hasUEFIVariables() {
-			c.removeDisk(d)
-		} else {
-			c.saveDisk(d)
+		if d.vm = nil; deleteDisks {
+			c.removeDisk(d, permit)
 		}
 	}
 	if v.HasUnconfirmedCopy || len(v.reporters) > 0 {
@@ -216,7 +190,7 @@ func (c *Core) updateIndexes(v *vm) {
 	}
 	c.counts.vmsByState[v.shownState]--
 	v.shownState, _ = v.getCondition()
-	if v.shownState == apiv1.VmState_VM_STATE_LOST && (v.isStale() || c.findUnrecordedHolder(v) != "") {
+	if v.shownState == apiv1.VmState_VM_STATE_LOST && (v.grants.IsStale() || v.grants.NeedsManualStart() || v.grants.FindUnrecordedHolder() != "") {
 		v.shownState = apiv1.VmState_VM_STATE_UNKNOWN
 	}
 	c.counts.vmsByState[v.shownState]++
@@ -244,32 +218,12 @@ func (c *Core) updateIndexes(v *vm) {
 	v.boundHosts = append(v.boundHosts[:0], expected...)
 }
 
-// issueGrant reserves the next grant number of the VM's disks for h.
-func (c *Core) issueGrant(v *vm, h *host) *record.Holder {
-	c.ensureVariablesDisk(v)
-	v.edit().LastGrantNumber++
-	c.endOperatorGrants(v)
-	return &record.Holder{Host: h.Name, BootId: h.BootId, GrantNumber: v.LastGrantNumber, AttemptId: c.newID()}
-}
-
-func (c *Core) buildAssignment(v *vm, holder *record.Holder, source string) *nodepb.Assignment {
+func (v *vm) buildAssignment(permit grants.Permit, holder *record.Holder, source string) *nodepb.Assignment {
 	assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId, AutoRestart: v.AutoRestart}
 	if source == "" {
 		assignment.UefiVariables = v.UefiVariables
 	}
-	for _, d := range v.disks {
-		grant := vdisk.Grant{Disk: vdisk.ID(d.Id), Number: holder.GrantNumber, Host: holder.Host, BootID: holder.BootId, Attempt: holder.AttemptId}
-		grant.Scope = vdisk.GrantScope{VM: v.Spec.Id, Source: source}
-		diskAssignment := &nodepb.DiskAssignment{Grant: vdisk.SignToken(c.config.Signer, grant)}
-		if source == "" {
-			diskAssignment.EndedGrants = d.EndedGrants
-		}
-		if holder.AttemptId == v.Start.GetTarget().GetAttemptId() {
-			diskAssignment.MergedStoreState, diskAssignment.ExactStoreState = d.StoreState, d.BuildExactState(holder.GrantNumber)
-		}
-		diskAssignment.Segments = c.storage.SignConfigurations(d.Disk, 0)
-		assignment.Disks = append(assignment.Disks, diskAssignment)
-	}
+	assignment.Disks = v.grants.SignGrants(permit, holder, source)
 	return assignment
 }
 

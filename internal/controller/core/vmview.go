@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 )
@@ -39,15 +40,10 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 	}
 	diskWait := c.describeDiskWait(v)
 	switch state, condition := v.getCondition(); {
-	case v.wait.Reason == lifecycle.WaitForStopMarkQuorum:
-		for _, d := range v.disks {
-			diskWait = cmp.Or(diskWait, c.storage.DescribeGenerationWait(d.Disk))
-		}
-		return unmarkedStopReason + "; " + cmp.Or(diskWait, "its store nodes do not answer"), unmarkedStopRemedy
-	case v.isStale() && !v.IsActive && state != apiv1.VmState_VM_STATE_STARTING:
+	case v.grants.IsStale() && !v.IsActive && state != apiv1.VmState_VM_STATE_STARTING:
 		return c.explainStaleness(v)
-	case state == apiv1.VmState_VM_STATE_LOST && c.findUnrecordedHolder(v) != "":
-		name := c.findUnrecordedHolder(v)
+	case state == apiv1.VmState_VM_STATE_LOST && v.grants.FindUnrecordedHolder() != "":
+		name := v.grants.FindUnrecordedHolder()
 		return name + " has a grant of the disk that the records lack, and might run the VM", describeReturnOrConfirmation(name)
 	case state == apiv1.VmState_VM_STATE_CRASHED:
 		if v.FailedAttemptCount > 0 && v.Reason != "" {
@@ -58,13 +54,13 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 		return condition, fmt.Sprintf("repair the host's network, or move the VM with `vm migrate %s`", v.Spec.Name)
 	case diskWait != "" && condition != "":
 		// The host knows which nodes it waits for, and only the controller knows why they fail.
-		return condition + "; " + diskWait, diskWaitRemedy
+		return condition + "; " + diskWait, grants.QuorumRemedy
 	case diskWait != "":
-		return diskWait, diskWaitRemedy
+		return diskWait, grants.QuorumRemedy
 	case condition != "":
 		return condition, ""
-	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.NeedsManualStart:
-		return v.Reason + "; " + outdatedRecordReason, fmt.Sprintf("`vm start %s` starts it from its disks", v.Spec.Name)
+	case state == apiv1.VmState_VM_STATE_LOST && v.grants.NeedsManualStart():
+		return v.Reason + "; " + outdatedRecordReason, fmt.Sprintf("`vm start %s` starts it from its disks, and `vm stop %[1]s` records it as stopped", v.Spec.Name)
 	case state == apiv1.VmState_VM_STATE_LOST && v.AutoRestart && v.wait.Reason == lifecycle.NotWaiting:
 		remedy = fmt.Sprintf("it restarts by itself in %s, or at once with `vm start %s`", v.restarts.nextTime.Sub(c.clock.Now()).Round(time.Second), v.Spec.Name)
 	case state == apiv1.VmState_VM_STATE_LOST:
@@ -75,9 +71,6 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 
 // getCondition returns the state to show and, if the owner reports that the guest is not working, why.
 func (v *vm) getCondition() (state apiv1.VmState, reason string) {
-	if v.wait.Reason == lifecycle.WaitForStopMark || v.wait.Reason == lifecycle.WaitForStopMarkQuorum {
-		return apiv1.VmState_VM_STATE_STOPPING, ""
-	}
 	index := slices.IndexFunc(v.reporters, func(h *host) bool { return h.Name == v.Owner.GetHost() })
 	if index < 0 || !v.IsActive || v.state != apiv1.VmState_VM_STATE_RUNNING {
 		return v.state, ""

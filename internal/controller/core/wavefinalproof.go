@@ -69,7 +69,7 @@ func (c *Core) returnSampleVM(member *waveHost, vmIDs []uint64) bool {
 			continue
 		}
 		isIdle := v.attempt == nil && c.canBeCanary(v) && c.getOwnerReport(v).OutgoingAttemptId == 0
-		if isIdle && c.isSchedulingEnabled && !c.waitForFleetSlot(w) && !c.isAwaitingMigrationGrant(v) && !c.waitForGroupBudget(v, w) {
+		if isIdle && c.isSchedulingEnabled && !c.waitForFleetSlot(w) && !c.waitForMigrationGrant(v) && !c.waitForGroupBudget(v, w) {
 			c.startAttempt(v, h, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
 		}
 		return true

@@ -204,7 +204,7 @@ func (c *Core) startWaveAttempt(v *vm, source *host, w *wave) {
 		c.vmQueue.Push(v)
 		return
 	}
-	if c.isAwaitingMigrationGrant(v) || c.waitForGroupBudget(v, w) {
+	if c.waitForMigrationGrant(v) || c.waitForGroupBudget(v, w) {
 		return
 	}
 	destination, err := c.reserveDestination(v, w)

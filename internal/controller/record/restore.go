@@ -12,19 +12,13 @@ const restoredWaveReason = "its records were restored from a backup, and lack an
 func MarkRestored(value Record) bool {
 	switch value := value.(type) {
 	case *Vm:
-		value.Staleness, value.NeedsManualStart = max(value.Staleness, Staleness_STALENESS_POSSIBLE), true
-		if value.RebootDeadlineUnixNs = 0; value.Start != nil {
-			value.Start.CoveredGrantNumber = 0
-		}
-		if value.Stop.GetForce() {
-			value.Stop.CoversAllGrants = false
-		} else if value.Stop != nil {
-			// The guest may have ignored it, and the stop was then withdrawn.
-			value.Stop, value.Reason = nil, "a stop was dropped: the controllers' records were restored"
-			value.StopFailure = value.Reason
-		}
+		markVMRestored(value)
 	case *Disk:
-		value.IsRestored, value.MayLackRecoveries = true, true
+		value.IsRestored, value.MayLackRecoveries, value.HasAllGrants = true, true, false
+	case *Attempt:
+		wasRequested := value.IsDiscardRequested
+		value.IsDiscardRequested = false
+		return wasRequested
 	case *Host:
 		value.IsConfirmedDown, value.IsConfirmationRestored = value.IsRemoved, false
 	case *Controller:
@@ -41,4 +35,20 @@ func MarkRestored(value Record) bool {
 		return false
 	}
 	return true
+}
+
+// markVMRestored drops every order that a later one may have replaced, and everything that would stop a copy.
+func markVMRestored(value *Vm) {
+	value.Staleness, value.NeedsManualStart = max(value.Staleness, Staleness_STALENESS_POSSIBLE), true
+	if value.Start != nil {
+		value.Reason = "a start was cancelled: the controllers' records were restored"
+	}
+	if value.Stop != nil {
+		value.Reason = "a stop was dropped: the controllers' records were restored"
+		value.StopFailure = value.Reason
+	}
+	// The target of a dropped start may have a copy, which must not be adopted after the VM's deletion.
+	value.HasUnconfirmedCopy = value.HasUnconfirmedCopy || value.Start != nil
+	value.Start, value.Stop, value.Move, value.RebootDeadlineUnixNs = nil, nil, nil, 0
+	value.StoppedGrantNumber, value.StopScope, value.FailedGrants = 0, nil, nil
 }

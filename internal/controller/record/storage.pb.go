@@ -51,8 +51,8 @@ type Disk struct {
 	IsRestored bool `protobuf:"varint,11,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	// Set while the counter of its VM is higher than this for another cause than a grant of this disk.
 	RecordedGrantNumber *uint32 `protobuf:"varint,40,opt,name=recorded_grant_number,json=recordedGrantNumber,proto3,oneof" json:"recorded_grant_number,omitempty"`
-	// Its VM has stopped, and no quorum has stored the mark of that yet.
-	NeedsStopMark bool `protobuf:"varint,41,opt,name=needs_stop_mark,json=needsStopMark,proto3" json:"needs_stop_mark,omitempty"`
+	// The disk was created or surveyed in this generation, so the records have every grant that is in use.
+	HasAllGrants bool `protobuf:"varint,43,opt,name=has_all_grants,json=hasAllGrants,proto3" json:"has_all_grants,omitempty"`
 	// The record was once restored or adopted, so absent nodes may have generations above its own.
 	MayLackRecoveries bool `protobuf:"varint,42,opt,name=may_lack_recoveries,json=mayLackRecoveries,proto3" json:"may_lack_recoveries,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -201,9 +201,9 @@ func (x *Disk) GetRecordedGrantNumber() uint32 {
 	return 0
 }
 
-func (x *Disk) GetNeedsStopMark() bool {
+func (x *Disk) GetHasAllGrants() bool {
 	if x != nil {
-		return x.NeedsStopMark
+		return x.HasAllGrants
 	}
 	return false
 }
@@ -704,7 +704,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xff\x05\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\x83\x06\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -725,10 +725,10 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	" \x01(\rR\x13operatorGrantNumber\x12\x1f\n" +
 	"\vis_restored\x18\v \x01(\bR\n" +
 	"isRestored\x127\n" +
-	"\x15recorded_grant_number\x18( \x01(\rH\x00R\x13recordedGrantNumber\x88\x01\x01\x12&\n" +
-	"\x0fneeds_stop_mark\x18) \x01(\bR\rneedsStopMark\x12.\n" +
+	"\x15recorded_grant_number\x18( \x01(\rH\x00R\x13recordedGrantNumber\x88\x01\x01\x12$\n" +
+	"\x0ehas_all_grants\x18+ \x01(\bR\fhasAllGrants\x12.\n" +
 	"\x13may_lack_recoveries\x18* \x01(\bR\x11mayLackRecoveriesB\x18\n" +
-	"\x16_recorded_grant_number\"\xaa\x04\n" +
+	"\x16_recorded_grant_numberJ\x04\b)\x10*\"\xaa\x04\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -164,11 +163,16 @@ func RequireVMState(t *testing.T, leader ScriptedLeader, state apiv1.VmState, mi
 	require.Equal(t, migrationID, vm.MigrationId)
 }
 
-// RequireUnconfirmedStop kills store-0 and store-1, and then stops the VM "vm", whose guest must end all the same.
-func (c *Cluster) RequireUnconfirmedStop() {
+// StopWithoutQuorum kills store-0 and store-1, and then stops the VM "vm".
+func (c *Cluster) StopWithoutQuorum() {
 	c.T.Helper()
-	c.Stores[0].Kill()
-	c.Stores[1].Kill()
-	RequireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true}, codes.Aborted, "the guest has ended")
+	c.SwitchStores(c.Stores[:2], nil)
+	c.StopAndWait("vm")
 	c.RequireRunningHosts(c.GetVM("vm"))
+}
+
+// RollBackUndetected replaces the records without a new generation, which needs the rollback of every witness too.
+func (c *Cluster) RollBackUndetected(snapshot map[string][]byte) {
+	c.Term, c.Etcd = nil, maps.Clone(snapshot)
+	c.StartController()
 }

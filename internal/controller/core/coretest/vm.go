@@ -3,7 +3,6 @@ package coretest
 import (
 	"flag"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -73,9 +72,10 @@ func (c *Cluster) MigrateVM(name, destination string) *apiv1.MigrateVmResponse {
 	return MustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: name, Destination: destination, Wait: true})
 }
 
-// RestoreEtcd restarts the controller on an earlier copy of its records.
+// RestoreEtcd starts a new generation from backup. A leader gives the core outdated records in no other way, whether or not a restore has marked them.
 func (c *Cluster) RestoreEtcd(backup map[string][]byte) {
-	c.Term, c.Etcd = nil, maps.Clone(backup)
+	c.Term, c.Etcd = nil, backup
+	c.Etcd = c.TakeMarkedBackup()
 	c.StartController()
 }
 

@@ -17,9 +17,6 @@ const (
 	WaitForHost
 	// WaitForDisks means that a disk is not created or imported yet.
 	WaitForDisks
-	// WaitForStopMark and WaitForStopMarkQuorum mean that no disk has recorded a stop yet.
-	WaitForStopMark
-	WaitForStopMarkQuorum
 )
 
 // Wait is the result of one reconciliation. Only views read Message.

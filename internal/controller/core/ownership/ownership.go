@@ -173,7 +173,10 @@ func (s *state) isSuperseded(h Host) bool {
 	grantNumber := h.Report.GrantNumber
 	// A target that was given up may have started all the same.
 	startGrantNumber := cmp.Or(s.start.GetTarget().GetGrantNumber(), s.vm.LastGrantNumber)
-	return s.hasFailedGrant(h) && s.isOwnerConfirmed || grantNumber < s.owner.GetGrantNumber() || IsStopped(s.vm, h.GetHolder()) ||
+	// A restored owner that no host has confirmed stops no copy. Its fence does.
+	isOwnerRestored := s.vm.NeedsManualStart && s.owner == s.vm.Owner && !s.isOwnerConfirmed
+	isBelowOwner := grantNumber < s.owner.GetGrantNumber() && !isOwnerRestored
+	return s.hasFailedGrant(h) && s.isOwnerConfirmed || isBelowOwner || IsStopped(s.vm, h.GetHolder()) ||
 		slices.Contains(s.start.GetPresumedDownHosts(), h.Name) && grantNumber < startGrantNumber
 }
 

@@ -32,12 +32,10 @@ type Disk struct {
 	writes      *writes.Group
 	groups      []*group
 	changeCount uint64
-	// isCreatedInTerm excludes that the record is outdated.
-	isCreatedInTerm bool
 	// isDeleted is set once it has no groups. formerStores had their replicas.
-	isDeleted    bool
-	formerStores []*Store
-	lastMark     stopMark
+	isDeleted      bool
+	formerStores   []*Store
+	finalPositions finalPositions
 	// importBytes is what a running import has reserved on each store.
 	importBytes map[*Store]int64
 	// tombstoneIncarnations are those of the stores that have reported the disk as deleted in this term.
@@ -120,7 +118,6 @@ func (m *Manager) LoadDisk(value *record.Disk) *Disk {
 // AddDisk saves a new record, and applies what the store nodes have reported of the disk.
 func (m *Manager) AddDisk(value *record.Disk) *Disk {
 	d := m.LoadDisk(value)
-	d.isCreatedInTerm = !value.IsRestored
 	m.config.Writes.Create(value)
 	for _, g := range d.groups {
 		m.queueGroup(g)

@@ -8,9 +8,9 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
-// Outdated records may lack a `disk recover`. Its generation intersects no quorum of the old one, and the
+// Restored records may lack a `disk recover`, whose nodes are up only on an operator's word. Its generation intersects no quorum of the old one, and the
 // discarded voters were absent, so only the new members know it. A disk gets no grant while those may all be absent:
-//   - After a marked restore, any member may be the survivor.
+//   - Any member may be the survivor.
 //   - If a quorum of voters may have missed a recovery, any two other nodes may be a quorum of its generation.
 
 // restoredGenerationStep puts a recovery above those that restored records lack.
@@ -32,8 +32,7 @@ func (m *Manager) noteReportedDirectory(s *Store, remembered *nodepb.StorePositi
 	if s.isMountMissing {
 		return
 	}
-	hasRestartedUnobserved := m.unreportedStores.Contains(s.Name) && !isSameBoot(s.Position, remembered)
-	s.edit().MayHaveMissedRecovery = len(reports) > 0 && (s.MayHaveMissedRecovery || hasRestartedUnobserved)
+	s.edit().MayHaveMissedRecovery = len(reports) > 0 && s.MayHaveMissedRecovery
 	m.unreportedStores.Delete(s.Name)
 }
 
@@ -81,25 +80,35 @@ func (m *Manager) checkMissedRecovery(s *Store) {
 	}
 }
 
-// DescribeGenerationWait returns which stores may have a generation of d that the records lack, and the remedy, or "".
-func (m *Manager) DescribeGenerationWait(d *Disk) string {
+// findAwaitedMember returns a member of d that may have survived a recovery which the records lack, or nil.
+func (d *Disk) findAwaitedMember() *Store {
 	for _, g := range d.groups {
 		for _, r := range g.getMembers() {
-			if s := r.store; s.AwaitedIncarnation != 0 && d.MayLackRecoveries {
-				return fmt.Sprintf("the records were restored, and store node %s has not reported its data since and might have a recovery of disk %q; %s", s.Name, d.Name, s.describeReportRemedy())
+			if r.store.AwaitedIncarnation != 0 {
+				return r.store
 			}
 		}
 	}
+	return nil
+}
+
+// MayLackRecovery reports whether absent stores may have a generation of d that the records lack.
+func (m *Manager) MayLackRecovery(d *Disk) bool {
 	mayBeDiscarded := func(g *group) bool {
 		return g.countVoters(func(r *replica) bool { return r.store.MayHaveMissedRecovery }) >= vdisk.Quorum
 	}
-	if d.isCreatedInTerm || !slices.ContainsFunc(d.groups, mayBeDiscarded) {
+	return d.MayLackRecoveries && (d.findAwaitedMember() != nil || slices.ContainsFunc(d.groups, mayBeDiscarded) && m.findUnreportedQuorum() != nil)
+}
+
+// DescribeGenerationWait returns the stores of MayLackRecovery and the remedy, or "".
+func (m *Manager) DescribeGenerationWait(d *Disk) string {
+	if !m.MayLackRecovery(d) {
 		return ""
+	}
+	if s := d.findAwaitedMember(); s != nil {
+		return fmt.Sprintf("the records were restored, and store node %s has not reported its data since and might have a recovery of disk %q; %s", s.Name, d.Name, s.describeReportRemedy())
 	}
 	stores := m.findUnreportedQuorum()
-	if stores == nil {
-		return ""
-	}
 	return fmt.Sprintf("store nodes %s and %s have not reported to this leader, and might have a recovery of disk %q that the records lack; for %[1]s, %[4]s",
 		stores[0].Name, stores[1].Name, d.Name, stores[0].describeReportRemedy())
 }

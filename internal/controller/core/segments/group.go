@@ -414,6 +414,7 @@ func (g *group) describeOwnerWait() string {
 
 // releaseOwner tells a restarted replica, once that is true, that no owner will come to check it for a rollback.
 func (m *Manager) releaseOwner(r *replica) {
+	m.config.EndOverdueGrant(r.group.disk.Id)
 	if !m.config.HasGrantEnded(r.group.disk.Id, r.awaitedGrantNumber) {
 		m.retryGroupLater(r.group)
 		return

@@ -39,6 +39,8 @@ type Environment interface {
 	// HasGrantEnded reports whether every holder of the disk's grants up to
 	// grantNumber has ended, is superseded or is confirmed down.
 	HasGrantEnded(diskID uint64, grantNumber uint32) bool
+	// EndOverdueGrant supersedes an import or export of the disk that has stopped renewing its grant.
+	EndOverdueGrant(diskID uint64)
 	// IsDiskUnusedSince reports whether the disk has no user, and has had no grant above grantNumber.
 	IsDiskUnusedSince(diskID uint64, grantNumber uint32) bool
 	// IsDiskDeleted reports whether there is proof that the disk was deleted.

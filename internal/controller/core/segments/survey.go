@@ -13,21 +13,10 @@ import (
 
 const surveyTimeout = 10 * time.Second
 
-// Coverage is how much of a disk a survey has seen.
-type Coverage uint8
-
-const (
-	// NoQuorum may lack any grant.
-	NoQuorum Coverage = iota
-	// OneQuorum has every grant that was used, since that is on a quorum of each segment.
-	OneQuorum
-	// AllQuorums also has every stop mark.
-	AllQuorums
-)
-
 // Survey is what the connected store nodes have of one disk, whether they vote or not.
 type Survey struct {
-	Coverage Coverage
+	// HasQuorum is set if a quorum of some segment has answered. It then has every grant that was used.
+	HasQuorum bool
 	// HighestGrantNumber and Grants cover the grants that any replica knows from its fence upward.
 	// A grant has only its Number, its Host and, unless its store node predates that, its BootID.
 	HighestGrantNumber uint32
@@ -52,26 +41,6 @@ type replicaKey struct {
 	index uint32
 }
 
-// stopMark is the latest of a disk in this term. The disk's users had ended before it, so the position of a verified
-// replica that has stored it covers all their writes. That replaces exact positions which were lost with a host or a record.
-type stopMark struct {
-	requestID   uint64
-	grantNumber uint32
-	positions   map[replicaKey]*nodepb.WitnessedPosition
-}
-
-func (mark *stopMark) addAnswer(s *Store, report *nodepb.SegmentReport) {
-	// A node of release 1396873 answers without storing the mark, and its s.Position may predate the last writes.
-	hasMark := slices.ContainsFunc(listGrants(report.Description), func(grant vdisk.Grant) bool {
-		return grant.IsStopMark() && grant.Number == mark.grantNumber
-	})
-	if mark.grantNumber != 0 && report.Description.RequestId == mark.requestID && hasMark && report.IsVoting && !report.IsUnverified && s.Position.GetBootId() != 0 {
-		mark.positions[replicaKey{s.Name, report.Index}] = &nodepb.WitnessedPosition{
-			Incarnation: s.Position.Incarnation, BootId: s.Position.BootId, LogPosition: s.Position.LogPosition,
-		}
-	}
-}
-
 type surveyedReplica struct {
 	*nodepb.SegmentDescription
 	store  *Store
@@ -84,62 +53,47 @@ type surveyedReplica struct {
 
 // StartSurvey asks the stores about a disk, and calls onDone once, possibly before it returns.
 func (m *Manager) StartSurvey(diskID uint64, onDone func(*Survey, error)) {
-	m.startSurvey(&Survey{diskID: diskID, onDone: onDone}, 0)
+	m.startSurvey(&Survey{diskID: diskID, onDone: onDone})
 }
 
-// StartGrantSurvey is StartSurvey that ends at a quorum of each segment. Unless
-// stopGrantNumber is zero, the replicas store that stop mark before they answer.
-func (m *Manager) StartGrantSurvey(d *Disk, stopGrantNumber uint32, onDone func(*Survey, error)) {
-	m.startSurvey(&Survey{diskID: d.Id, endsAtQuorum: true, onDone: onDone}, stopGrantNumber)
+// StartGrantSurvey is StartSurvey that ends at a quorum of each segment.
+func (m *Manager) StartGrantSurvey(d *Disk, onDone func(*Survey, error)) {
+	m.startSurvey(&Survey{diskID: d.Id, endsAtQuorum: true, onDone: onDone})
 }
 
-func (m *Manager) startSurvey(survey *Survey, stopGrantNumber uint32) {
+func (m *Manager) startSurvey(survey *Survey) (requestID uint64) {
 	survey.replicas, survey.pending = map[uint32][]surveyedReplica{}, map[replicaKey]bool{}
-	requestID := m.config.Random.Uint64()
+	requestID = m.config.Random.Uint64()
 	m.surveys[requestID] = survey
-	if stopGrantNumber != 0 {
-		m.disks[survey.diskID].lastMark = stopMark{requestID: requestID, grantNumber: stopGrantNumber, positions: map[replicaKey]*nodepb.WitnessedPosition{}}
-	}
 	isAsked := map[*Store]bool{}
 	m.visitReportedReplicas(survey.diskID, func(s *Store, index uint32, isRequired bool) {
 		survey.pending[replicaKey{s.Name, index}] = isRequired
 		if !isAsked[s] {
 			isAsked[s] = true
-			m.requestDescription(s, &nodepb.DescribeSegments{DiskId: survey.diskID, RequestId: requestID, StopGrantNumber: stopGrantNumber})
+			m.requestDescription(s, &nodepb.DescribeSegments{DiskId: survey.diskID, RequestId: requestID})
 		}
 	})
 	m.finishSurveyIfAnswered(requestID)
 	m.scheduleAfter(surveyTimeout, func() { m.finishSurvey(requestID) })
+	return requestID
 }
 
 func (m *Manager) requestDescription(s *Store, request *nodepb.DescribeSegments) {
 	m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: request}})
 }
 
-// getCoverage classifies the disk by its groups in which isCounted holds for a quorum.
-func (d *Disk) getCoverage(isCounted func(*replica) bool) Coverage {
-	quorumCount := 0
-	for _, g := range d.groups {
-		if g.countVoters(isCounted) >= vdisk.Quorum && !g.isRecordStale() {
-			quorumCount++
-		}
-	}
-	switch quorumCount {
-	case 0:
-		return NoQuorum
-	case len(d.groups):
-		return AllQuorums
-	}
-	return OneQuorum
+// hasQuorum reports whether isCounted holds for a quorum of some segment.
+func (d *Disk) hasQuorum(isCounted func(*replica) bool) bool {
+	return slices.ContainsFunc(d.groups, func(g *group) bool { return g.countVoters(isCounted) >= vdisk.Quorum && !g.isRecordStale() })
 }
 
-// GetAvailableCoverage returns the Coverage that a survey would have now. A voter that has accepted
+// HasSurveyQuorum returns the HasQuorum that a survey would have now. A voter that has accepted
 // a successor does not count, since other nodes may have grants under that configuration.
-func (d *Disk) GetAvailableCoverage() Coverage {
-	return d.getCoverage(func(r *replica) bool { return r.isVoting() && !r.hasAcceptance })
+func (d *Disk) HasSurveyQuorum() bool {
+	return d.hasQuorum(func(r *replica) bool { return r.isVoting() && !r.hasAcceptance })
 }
 
-// IsChangingConfiguration reports whether GetAvailableCoverage is about to rise without any further store node.
+// IsChangingConfiguration reports whether a segment is about to get a quorum without any further store node.
 func (d *Disk) IsChangingConfiguration() bool {
 	return slices.ContainsFunc(d.groups, func(g *group) bool {
 		isUninstalled := func(r replica) bool { return r.isCurrent() && r.reportedVersion < g.Version && r.canWrite() }
@@ -150,15 +104,6 @@ func (d *Disk) IsChangingConfiguration() bool {
 // mayReturn reports whether s is disconnected, and nobody has given it up.
 func (s *Store) mayReturn() bool {
 	return !s.IsConnected() && !s.isDead && !s.IsRemoved && !s.IsConfirmedDown
-}
-
-// MayRegainCoverage reports whether a segment would answer a survey after the return
-// of its disconnected or unmounted voters, other than those that are removed or confirmed down.
-func (d *Disk) MayRegainCoverage() bool {
-	mayAnswer := func(r *replica) bool {
-		return r.hasData() || !r.store.isPresent() && !r.store.IsRemoved && !r.store.IsConfirmedDown
-	}
-	return slices.ContainsFunc(d.groups, func(g *group) bool { return g.countVoters(mayAnswer) >= vdisk.Quorum })
 }
 
 // FindAbsentVoter returns the name of a store node of d that is disconnected and may return, or "".
@@ -200,7 +145,7 @@ func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, inde
 func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 	description, key := report.Description, replicaKey{s.Name, report.Index}
 	if d := m.disks[report.DiskId]; d != nil {
-		d.lastMark.addAnswer(s, report)
+		d.finalPositions.addAnswer(s, report)
 	}
 	survey := m.surveys[description.RequestId]
 	if survey == nil {
@@ -297,11 +242,11 @@ func (m *Manager) finishSurvey(requestID uint64) {
 	delete(m.surveys, requestID)
 	slices.SortStableFunc(survey.Grants, func(a, b vdisk.Grant) int { return cmp.Compare(b.Number, a.Number) })
 	if d := m.disks[survey.diskID]; d != nil {
-		survey.Coverage = d.getCoverage(survey.hasVoter)
+		survey.HasQuorum = d.hasQuorum(survey.hasVoter)
 	}
 	var err error
 	maps.DeleteFunc(survey.pending, func(_ replicaKey, isRequired bool) bool { return !isRequired })
-	if len(survey.pending) > 0 && (!survey.endsAtQuorum || survey.Coverage == NoQuorum) {
+	if len(survey.pending) > 0 && (!survey.endsAtQuorum || !survey.HasQuorum) {
 		silent := slices.MinFunc(slices.Collect(maps.Keys(survey.pending)), func(a, b replicaKey) int { return cmp.Compare(a.store, b.store) })
 		err = fmt.Errorf("store node %s has not described its replicas of disk %s within %s; repeat the command, or stop that node", silent.store, vdisk.ID(survey.diskID), surveyTimeout)
 	}

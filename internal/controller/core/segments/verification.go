@@ -43,15 +43,26 @@ func (d *Disk) MergeStoreState(state []byte, grantNumber uint32) error {
 	return nil
 }
 
-// SkipUnusedGrants notes that no holder of a grant above usedNumber and up to lastNumber has
-// used the disk. It reports whether the record has changed.
-func (d *Disk) SkipUnusedGrants(usedNumber, lastNumber uint32) bool {
+// SkipUnusedGrants records that no holder of a grant above usedNumber and up to lastNumber has used the disk.
+func (d *Disk) SkipUnusedGrants(usedNumber, lastNumber uint32) {
 	// A restored record may lack a grant with one of those numbers.
-	if d.IsRestored || d.ExactGrantNumber < usedNumber || d.ExactGrantNumber >= lastNumber {
-		return false
+	if !d.IsRestored && d.ExactGrantNumber >= usedNumber && d.ExactGrantNumber < lastNumber {
+		d.edit().ExactGrantNumber = lastNumber
 	}
-	d.edit().ExactGrantNumber = lastNumber
-	return true
+}
+
+// LowerExactGrantNumber records that the holder of a grant above maxNumber may have used the disk.
+func (d *Disk) LowerExactGrantNumber(maxNumber uint32) {
+	if d.ExactGrantNumber > maxNumber {
+		d.edit().ExactGrantNumber = maxNumber
+	}
+}
+
+// LimitExactState takes the grant of the replicas' fence. Another generation may have used a number that this record has skipped.
+func (d *Disk) LimitExactState(fenceGrantNumber uint32) {
+	if d.IsRestored && fenceGrantNumber > client.GetStateGrant(vdisk.ID(d.Id), len(d.Segments), d.ExactStoreState) {
+		d.LowerExactGrantNumber(fenceGrantNumber - 1)
+	}
 }
 
 // isUnusedMember reports whether the member has joined since the last user in ExactStoreState ended.
@@ -108,9 +119,10 @@ func (m *Manager) reconcileVerification(g *group) {
 		m.retryGroupLater(g) // The end of the disk's user queues no group.
 		release := &nodepb.OwnerRelease{}
 		grantNumber, position := d.ExactGrantNumber, r.findExactPosition()
-		if marked := d.lastMark.positions[replicaKey{r.store.Name, g.index}]; marked != nil && d.lastMark.grantNumber > grantNumber {
-			grantNumber, position = d.lastMark.grantNumber, marked
+		if final := d.finalPositions.positions[replicaKey{r.store.Name, g.index}]; final != nil && d.finalPositions.grantNumber > grantNumber {
+			grantNumber, position = d.finalPositions.grantNumber, final
 		}
+		m.config.EndOverdueGrant(d.Id)
 		if r.sentExactGrant != grantNumber+1 && m.config.IsDiskUnusedSince(d.Id, grantNumber) {
 			r.sentExactGrant, release.GrantNumber, release.ExactPosition = grantNumber+1, grantNumber, position
 		}

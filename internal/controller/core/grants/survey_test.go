@@ -1,4 +1,4 @@
-package core_test
+package grants_test
 
 import (
 	"fmt"

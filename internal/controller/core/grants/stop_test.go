@@ -1,4 +1,4 @@
-package core_test
+package grants_test
 
 import (
 	"slices"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
 
 	"drainless/internal/controller/core/coretest"
 
@@ -14,7 +13,7 @@ import (
 	"drainless/internal/controller/core"
 )
 
-func TestStopIsMarkedOnAnyDiskThatHasAQuorum(t *testing.T) {
+func TestStopWithOneDiskUnavailableSurvivesARestore(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 6)
 	spec := coretest.NewSpec("vm")
 	spec.Disks = append(spec.Disks, &apiv1.DiskSpec{SizeBytes: 64 * coretest.Mebibyte})
@@ -36,7 +35,7 @@ func TestStopIsMarkedOnAnyDiskThatHasAQuorum(t *testing.T) {
 	c.RequireRunningHosts(created)
 }
 
-// Only the replicas can remember the stop: the host reboots, and the records are lost as soon as they show it.
+// The host reboots, and the records are lost as soon as they show it.
 func TestStopWithoutAStoreQuorumSurvivesAnUnmarkedRestore(t *testing.T) {
 	for name, keepsAutoRestart := range map[string]bool{"auto_restart": true, "auto_restart only in the backup": false} {
 		t.Run(name, func(t *testing.T) {
@@ -59,22 +58,10 @@ func TestStopWithoutAStoreQuorumSurvivesAnUnmarkedRestore(t *testing.T) {
 	}
 }
 
-func TestStopWithoutAStoreQuorumEndsOnceItsNodesAreConfirmedDown(t *testing.T) {
-	c := coretest.NewCluster(t, 1, 1, 3)
-	c.CreateRestartingVM("vm", "host-0")
-	c.RequireUnconfirmedStop()
-	for _, s := range c.Stores[:2] {
-		require.Contains(t, c.GetVM("vm").Remedy, "`store confirm-down`")
-		coretest.MustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: s.Name})
-		c.Sleep(time.Second)
-	}
-	require.Equal(t, coretest.StateStopped, c.GetVM("vm").State)
-}
-
 func TestStopWithoutAStoreQuorumDoesNotDelayARecovery(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
 	c.CreateRestartingVM("vm", "host-0")
-	c.RequireUnconfirmedStop()
+	c.StopWithoutQuorum()
 	c.Stores = append(c.Stores, c.World.AddStore("spare-0", ""), c.World.AddStore("spare-1", ""))
 	c.Sleep(time.Second)
 	plan := coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "vm-0"})
@@ -82,7 +69,7 @@ func TestStopWithoutAStoreQuorumDoesNotDelayARecovery(t *testing.T) {
 	c.RequireRunningHosts(c.StartVM("vm", ""), "host-0")
 }
 
-func TestDeletionOfAMarkedVMNeedsNoStoreQuorum(t *testing.T) {
+func TestDeletionOfAStoppedVMNeedsNoStoreQuorum(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
 	c.CreateRestartingVM("vm", "host-0")
 	c.StopAndWait("vm")
@@ -92,7 +79,7 @@ func TestDeletionOfAMarkedVMNeedsNoStoreQuorum(t *testing.T) {
 	c.DeleteKeepingDisks("vm")
 }
 
-func TestStopWithoutAutoRestartEndsAtOnceAndIsMarkedLater(t *testing.T) {
+func TestStopWithoutAutoRestartEndsAtOnceAndIsNeverShownAsALoss(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
 	c.CreateVM("vm", "host-0")
 	backup := c.TakeSnapshot()
@@ -105,21 +92,19 @@ func TestStopWithoutAutoRestartEndsAtOnceAndIsMarkedLater(t *testing.T) {
 	c.Hosts[0].Reboot(0)
 	c.RestoreEtcd(backup)
 	c.Sleep(time.Minute)
-	require.Equal(t, coretest.StateStopped, c.GetVM("vm").State)
+	require.Equal(t, apiv1.VmState_VM_STATE_UNKNOWN, c.GetVM("vm").State)
 }
 
-func TestStopFailsIfAStartWithdrawsItBeforeItsMark(t *testing.T) {
-	c := coretest.NewCluster(t, 1, 1, 3)
-	c.CreateRestartingVM("vm", "host-0")
-	c.RequireUnconfirmedStop()
-	request := &apiv1.StopVmRequest{Name: "vm", Force: true}
-	coretest.MustCall(c, (*core.Core).StopVM, request)
-	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
-	request.Wait = true // With the same request_id, the call only waits.
-	coretest.RequireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "withdrew the stop")
+// requireNoRestartAfterRestore reboots the host, so that no node remembers the end of the VM "vm", and restores backup.
+func requireNoRestartAfterRestore(c *coretest.Cluster, backup map[string][]byte) {
+	c.Hosts[0].Reboot(0)
+	c.SwitchStores(nil, c.Stores)
+	c.RestoreEtcd(backup)
+	c.Sleep(time.Minute)
+	c.RequireRunningHosts(c.GetVM("vm"))
 }
 
-func TestStopWaitsForVotersWithoutTheirMounts(t *testing.T) {
+func TestStopWithUnmountedVotersSurvivesARestore(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
 	for _, s := range c.Stores {
 		s.MountPoint = "/data"
@@ -127,30 +112,34 @@ func TestStopWaitsForVotersWithoutTheirMounts(t *testing.T) {
 	}
 	c.Sleep(time.Second)
 	c.CreateRestartingVM("vm", "host-0")
+	backup := c.TakeSnapshot()
 	for _, s := range c.Stores[:2] {
 		s.Wipe()
 		s.MountPoint = "/"
 		s.Start()
 	}
 	c.Sleep(time.Second)
-	coretest.RequireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true}, codes.Aborted, "`store confirm-empty")
+	c.StopAndWait("vm")
 	for _, s := range c.Stores[:2] {
 		coretest.MustCall(c, (*core.Core).ConfirmStoreEmpty, &apiv1.ConfirmStoreEmptyRequest{Name: s.Name})
 	}
-	c.WaitForVMState("vm", coretest.StateStopped)
+	requireNoRestartAfterRestore(c, backup)
 }
 
-func TestStartThatNeverBootsLeavesTheStopMarkPending(t *testing.T) {
+func TestStartThatNeverBootsDoesNotUndoAStopAfterARestore(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
 	c.CreateRestartingVM("vm", "host-0")
-	c.RequireUnconfirmedStop()
+	backup := c.TakeSnapshot()
+	c.StopWithoutQuorum()
 	c.Hosts[0].FailsLaunches = true
 	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
 	c.WaitForVMState("vm", coretest.StateStopped)
-	c.RequireUnconfirmedStop()
+	c.StopWithoutQuorum()
+	c.Hosts[0].FailsLaunches = false
+	requireNoRestartAfterRestore(c, backup)
 }
 
-func TestPowerOffIsShownAsStoppedOnlyOnceItIsMarked(t *testing.T) {
+func TestPowerOffWithoutStoreNodesSurvivesARestore(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
 	created := c.CreateRestartingVM("vm", "host-0")
 	backup := c.TakeSnapshot()
@@ -158,8 +147,7 @@ func TestPowerOffIsShownAsStoppedOnlyOnceItIsMarked(t *testing.T) {
 	c.Hosts[0].PowerOffGuest(created.Spec.Id)
 	c.Sleep(10 * time.Second)
 	for range 2 {
-		require.Equal(t, apiv1.VmState_VM_STATE_STOPPING, c.GetVM("vm").State)
-		require.Contains(t, c.GetVM("vm").Remedy, "restore the store nodes")
+		require.Equal(t, coretest.StateStopped, c.GetVM("vm").State)
 		c.Hosts[0].Reboot(0)
 		c.RestartController(0)
 		c.Sleep(10 * time.Second)
@@ -171,17 +159,17 @@ func TestPowerOffIsShownAsStoppedOnlyOnceItIsMarked(t *testing.T) {
 	c.RequireRunningHosts(created)
 }
 
-func TestStopIsNotMarkedOnDiscardedReplicas(t *testing.T) {
+func TestStopOnDiscardedReplicasSurvivesASecondRestore(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
+	var backup map[string][]byte
 	c.RestoreWithDiscardedReplicas(func() map[string][]byte {
 		coretest.MustCall(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{Name: "vm", AutoRestart: new(true)})
 		coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true})
-		backup := c.TakeMarkedBackup()
+		backup = c.TakeMarkedBackup()
 		coretest.MustCall(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{Name: "vm", AutoRestart: new(false)})
 		c.Hosts[0].Reboot(0)
 		return backup
 	})
-	coretest.RequireRefusal(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true}, codes.Aborted, "store-2")
-	c.SwitchStores(nil, c.Stores[2:])
-	c.WaitForVMState("vm", coretest.StateStopped)
+	c.StopAndWait("vm")
+	requireNoRestartAfterRestore(c, backup)
 }

@@ -1,4 +1,4 @@
-package core_test
+package grants_test
 
 import (
 	"testing"
@@ -89,7 +89,7 @@ func TestReportedEndCoversNoLaterGrant(t *testing.T) {
 			}
 			c.SetReachable(c.Hosts[0], false)
 			c.SetReachable(holder, false)
-			c.RestoreEtcd(backup)
+			c.RollBackUndetected(backup)
 			coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Host: "host-2"})
 			c.Sleep(time.Minute)
 			require.Contains(t, c.GetVM("vm").Reason, "might run the VM")

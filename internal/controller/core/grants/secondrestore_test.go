@@ -1,15 +1,15 @@
-package core_test
+package grants_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"drainless/internal/controller/core/coretest"
 
+	"github.com/stretchr/testify/require"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestStopWithoutAQuorumEndsNoLaterBootAfterASecondRestore(t *testing.T) {
@@ -30,10 +30,6 @@ func TestStopWithoutAQuorumEndsNoLaterBootAfterASecondRestore(t *testing.T) {
 		c.StartVM("vm", "host-1")
 		c.RestoreEtcd(laterBackup)
 		c.Sleep(20 * time.Second)
-		var violation error
-		if state := c.GetVM("vm").State; state != coretest.StateRunning {
-			violation = fmt.Errorf("the VM is in state %s after the second restore, expected %s", state, coretest.StateRunning)
-		}
-		knownissue.ExpectFailure(t, "second-restore-applies-old-stop", violation)
+		require.Equal(t, coretest.StateRunning, c.GetVM("vm").State)
 	})
 }

@@ -1,6 +1,7 @@
-package core_test
+package grants_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -98,7 +99,7 @@ func TestVMThatMovedSinceTheBackupIsNotShownAsLost(t *testing.T) {
 				require.Contains(t, c.GetVM("vm").Remedy, "`host confirm-down host-1`")
 				if isConfirmedDown {
 					c.ConfirmDown(c.Hosts[1])
-					c.WaitForVMState("vm", coretest.StateLost)
+					c.WaitUntil("only an operator's start is missing", func() bool { return strings.Contains(c.GetVM("vm").Reason, "does not start by itself") })
 				} else {
 					c.SetReachable(c.Hosts[1], true)
 					c.WaitForVMState("vm", coretest.StateRunning)
@@ -114,9 +115,8 @@ func TestCompletedRestoreHidesNoLaterLoss(t *testing.T) {
 	c.RestoreEtcd(c.TakeMarkedBackup())
 	c.Sleep(time.Minute)
 	c.Hosts[1].PowerOff()
-	snapshot := c.TakeSnapshot()
 	c.Hosts[0].Reboot(time.Second)
-	c.RestoreEtcd(snapshot)
+	c.RestartController(0)
 	c.Sleep(time.Minute)
 	require.Equal(t, apiv1.VmState_VM_STATE_LOST, c.GetVM("vm").State)
 }

@@ -1,4 +1,4 @@
-package core_test
+package grants_test
 
 import (
 	"testing"
@@ -107,7 +107,8 @@ func TestRebootFailsIfItsStopIsDropped(t *testing.T) {
 	}
 	request := &apiv1.StopVmRequest{Name: "vm", Force: true, Restart: true}
 	coretest.MustCall(c, (*core.Core).StopVM, request)
-	c.RestartController(0)
+	c.Sleep(time.Second)
+	c.RestoreEtcd(c.TakeSnapshot())
 	c.ReconnectHost(c.Hosts[1])
 	request.Wait = true // The request id stays, as when a client repeats its call.
 	coretest.RequireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "a stop was dropped")

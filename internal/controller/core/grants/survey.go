@@ -1,0 +1,153 @@
+package grants
+
+import (
+	"slices"
+	"time"
+
+	"drainless/internal/controller/core/segments"
+)
+
+const (
+	// SurveyLifetime is how long the result of a survey is used, unless it has reconciled the disk.
+	SurveyLifetime = 2 * time.Second
+	// configurationTimeout is how long a command waits for connected store nodes to agree on a configuration.
+	configurationTimeout = 10 * time.Second
+	// retryInterval is how often a ledger looks again at the nodes that an early survey waits for.
+	retryInterval = 500 * time.Millisecond
+	// maxSurveyedSegmentCount is where waves stop starting surveys. The leader verifies a signature for
+	// each replica, and with a longer backlog the surveys would time out and be repeated without end.
+	maxSurveyedSegmentCount = 2048
+)
+
+// surveyState is empty for a reconciled disk.
+type surveyState struct {
+	// isInvalidated is set after a host has reported a grant that the record lacks.
+	isInvalidated bool
+	// lastSurvey has ended, and openSurvey has not. Either may be nil.
+	lastSurvey, openSurvey *holderSurvey
+	// configurationCheckTime is when a command last waited for a configuration, which it does until configurationDeadline.
+	configurationCheckTime, configurationDeadline time.Time
+}
+
+type holderSurvey struct {
+	*segments.Survey
+	err     error
+	endTime time.Time
+	// excludedScope is Facts.ExcludedScopeAtSurvey.
+	excludedScope Scope
+}
+
+func (survey *holderSurvey) getResult() SurveyResult {
+	switch {
+	case survey.err != nil:
+		return SurveyTimedOut
+	case survey.HasQuorum:
+		return SurveyWithQuorum
+	}
+	return SurveyWithoutQuorum
+}
+
+func (l *Ledger) getQuorum() Quorum {
+	switch {
+	case l.disk.HasSurveyQuorum():
+		return QuorumAvailable
+	case l.disk.IsChangingConfiguration() && !l.config.Clock.IsDeadlineReached(l.configurationDeadline):
+		return QuorumExpected
+	}
+	return QuorumMissing
+}
+
+// updateConfigurationDeadline gives consecutive requests one deadline.
+func (l *Ledger) updateConfigurationDeadline() {
+	if l.isReconciled() || !l.config.HasSynced() || l.disk.HasSurveyQuorum() || !l.disk.IsChangingConfiguration() {
+		return
+	}
+	now := l.config.Clock.Now()
+	if now.Sub(l.configurationCheckTime) > SurveyLifetime {
+		l.configurationDeadline = now.Add(configurationTimeout)
+	}
+	l.configurationCheckTime = now
+}
+
+func (l *Ledger) startSurvey(excludedScope Scope) {
+	if l.openSurvey != nil {
+		return
+	}
+	started := &holderSurvey{excludedScope: excludedScope}
+	l.openSurvey = started
+	isAsynchronous, segmentCount := false, len(l.disk.Segments)
+	l.manager.surveyedSegmentCount += segmentCount
+	l.config.Storage.StartGrantSurvey(l.disk, func(survey *segments.Survey, err error) {
+		l.manager.surveyedSegmentCount -= segmentCount
+		l.config.OnSurveyEnded()
+		if l.openSurvey != started || l.isRemoved {
+			return
+		}
+		l.finishSurvey(survey, err)
+		if isAsynchronous {
+			l.manager.queue.Push(l)
+			if l.set != nil {
+				l.set.vm.QueueReconcile()
+			}
+		}
+	})
+	isAsynchronous = true
+}
+
+func (l *Ledger) finishSurvey(survey *segments.Survey, err error) {
+	ended := l.openSurvey
+	if l.lastSurvey != nil && survey.HighestGrantNumber > l.lastSurvey.HighestGrantNumber {
+		ended.excludedScope = NoVM
+	}
+	ended.Survey, ended.err, ended.endTime = survey, err, l.config.Clock.Now()
+	l.lastSurvey, l.openSurvey = ended, nil
+	if err == nil {
+		l.applyImportState(survey)
+		l.applySurvey(survey)
+		ended.excludedScope = min(ended.excludedScope, l.findUser(survey).getExcludedScope())
+	}
+}
+
+// applySurvey corrects what the replicas know better than the records, whether or not the holders have answered.
+func (l *Ledger) applySurvey(survey *segments.Survey) {
+	if l.set != nil {
+		l.set.applyFence(l, min(survey.GetSupersedingGrantNumber(), MaxReportedNumber))
+	}
+	for _, grant := range l.listUnresolvedGrants(survey) {
+		l.config.ApplyHolder(grant, grant.Number > l.getRecordedNumber())
+	}
+}
+
+// needsEarlySurvey reports whether what the leader shows or allows depends on a survey for which no command would ask.
+func (l *Ledger) needsEarlySurvey() bool {
+	d, isLost := l.disk, l.set != nil && l.set.record.IsLost
+	return !l.isReconciled() && !d.IsDeleted() && (isLost || l.isInvalidated || d.IsIncomplete || d.RecordedGrantNumber != nil)
+}
+
+// QueueEarlySurvey follows a change that may make a survey necessary before any command.
+func (l *Ledger) QueueEarlySurvey() {
+	if l.needsEarlySurvey() {
+		l.manager.queue.Push(l)
+	}
+}
+
+func (l *Ledger) reconcile() {
+	if l.isRemoved {
+		return
+	}
+	// The result of a survey could expire before a wave moves the VM.
+	if l.needsEarlySurvey() || l.lastSurvey != nil && l.lastSurvey.endTime.Equal(l.config.Clock.Now()) {
+		_ = l.applyDecision(forReconciliation) // A command that depends on the result reports the error.
+		if l.set != nil && l.set.record.IsLost {
+			l.set.vm.QueueReconcile() // A holder's return or confirmation does not queue it.
+		}
+	}
+	if l.needsEarlySurvey() {
+		l.config.Clock.SetAlarm(&l.alarm, l.config.Clock.Now().Add(retryInterval), l.QueueEarlySurvey)
+	}
+}
+
+// ExceedsSurveyLimit reports whether a wave must wait for the end of a survey before it moves the VM.
+func (s *Set) ExceedsSurveyLimit() bool {
+	return s.manager.surveyedSegmentCount >= maxSurveyedSegmentCount && slices.ContainsFunc(s.ledgers, func(l *Ledger) bool { return !l.isReconciled() })
+}

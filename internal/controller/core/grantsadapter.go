@@ -1,0 +1,83 @@
+package core
+
+import (
+	"drainless/internal/controller/core/grants"
+	"drainless/internal/controller/core/writes"
+	"drainless/internal/rpc/vdisk"
+)
+
+// grantsEnvironment implements grants.Environment.
+type grantsEnvironment struct{ c *Core }
+
+func newGrantManager(c *Core) *grants.Manager {
+	return grants.New(grants.Config{
+		Environment: grantsEnvironment{c}, Writes: c.writes, Clock: c.clock, Storage: c.storage, Signer: c.config.Signer, OnSurveyEnded: c.releaseSurveySlots,
+	})
+}
+
+func (e grantsEnvironment) HasSynced() bool { return e.c.isWarm }
+
+func (e grantsEnvironment) AreAllVMsKnown() bool {
+	return e.c.counts.connectedHosts+e.c.counts.confirmedDownHosts >= len(e.c.hosts) && len(e.c.unknownVMs) == 0
+}
+
+func (e grantsEnvironment) FindUnreportedHost(firstName string) (name string) {
+	e.c.hostsByName.Ascend(firstName, func(_ string, h *host) bool {
+		if h.connectTime.IsZero() && !h.IsConfirmedDown {
+			name = h.Name
+		}
+		return name == ""
+	})
+	return name
+}
+
+func (e grantsEnvironment) GetHolder(hostName string) (holder grants.Holder) {
+	h := e.c.hosts[hostName]
+	if h == nil {
+		return holder
+	}
+	holder.HasAnswered, holder.Reports = h.isConnected() || h.IsConfirmedDown, h.reports
+	for vmID, report := range h.reports {
+		if placeholder := e.c.unknownVMs[vmID]; placeholder != nil && !placeholder.hasShownGrant && hasCopy(report) {
+			holder.HasUnidentifiedVM = true
+		}
+	}
+	return holder
+}
+
+func (e grantsEnvironment) FindUnrecordedVM(diskID uint64, minNumber uint32) (hostName, description string) {
+	for _, vmID := range e.c.unknownVMsByDisk[diskID] {
+		if placeholder := e.c.unknownVMs[vmID]; placeholder != nil {
+			for _, h := range placeholder.reporters {
+				if report := h.reports[vmID]; hasCopy(report) && report.GrantNumber >= minNumber {
+					return h.Name, e.c.describeVM(vmID)
+				}
+			}
+		}
+	}
+	return "", ""
+}
+
+func (grantsEnvironment) DescribeHostRemedy(hostName string) string {
+	return describeReturnOrConfirmation(hostName)
+}
+
+func (e grantsEnvironment) ApplyHolder(grant vdisk.Grant, isUnrecorded bool) {
+	if h := e.c.getOrAddHost(grant.Host); isUnrecorded {
+		e.c.withdrawConfirmation(h, grant.BootID)
+	}
+}
+
+// grantsVM implements grants.VM.
+type grantsVM struct {
+	c *Core
+	v *vm
+}
+
+func (g grantsVM) MayUseDisks() bool    { return g.v.mayUseDisks() || g.c.findClaimant(g.v) != nil }
+func (g grantsVM) HasOpenAttempt() bool { return g.v.attempt != nil }
+func (g grantsVM) QueueReconcile()      { g.c.vmQueue.Push(g.v) }
+
+func (g grantsVM) SupersedeCopies(number uint32) {
+	writes.Set(g.c.writes, g.v.Vm, &g.v.StoppedGrantNumber, max(g.v.StoppedGrantNumber, number))
+}
