@@ -107,7 +107,7 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 		return nil, fmt.Errorf("resolve --etcd-peer-listen %q: %w", config.PeerListen, err)
 	}
 	config.PeerListen = peerListen.String()
-	if err := saveKeyPair(config); err != nil {
+	if err := savePeerCredentials(config); err != nil {
 		return nil, err
 	}
 	etcdConfig := newEtcdConfig(config, peerAddresses)
@@ -227,8 +227,7 @@ func newEtcdConfig(config MemberConfig, peerAddresses map[string]string) *embed.
 	// directory learns from it that it was a member, and where to ask for its replacement.
 	c.AdvertiseClientUrls = []url.URL{newURL(config.ControllerAddress)}
 	c.PeerTLSInfo = etcdtransport.TLSInfo{
-		CertFile: getKeyPairPath(config), KeyFile: getKeyPairPath(config), TrustedCAFile: config.Credentials.AuthorityPath(),
-		// A wildcard or a certificate of two roles matches ServerName, and etcd's dialer has no other check than these.
+		CertFile: getKeyPairPath(config), KeyFile: getKeyPairPath(config), TrustedCAFile: getTrustAnchorPath(config),
 		ServerName: pki.RoleController.GetServerName(), AllowedCNs: slices.Collect(maps.Keys(peerAddresses)),
 	}
 	c.TlsMinVersion = "TLS1.3"

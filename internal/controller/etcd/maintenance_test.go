@@ -24,7 +24,7 @@ func startPassiveMember(t *testing.T, authority *pkitest.Authority, name string,
 		Credentials: authority.Issue(pki.RoleController, name), Logger: slog.New(slog.DiscardHandler),
 		ControllerAddress: "127.0.0.1:1", DataDirectory: t.TempDir(), PeerListen: peerAddresses[name],
 	}
-	require.NoError(t, saveKeyPair(config))
+	require.NoError(t, savePeerCredentials(config))
 	etcdConfig := newEtcdConfig(config, peerAddresses)
 	etcdConfig.ClusterState, etcdConfig.UnsafeNoFsync = clusterState, true
 	etcd, err := startServer(config, etcdConfig, true)

@@ -17,7 +17,7 @@ func TestPeerDialerKeepsTheLastValidCertificate(t *testing.T) {
 		Credentials: pkitest.NewAuthority(t).Issue(pki.RoleController, "first"), Logger: slog.New(slog.DiscardHandler), DataDirectory: t.TempDir(),
 	}
 	require.NoError(t, os.WriteFile(config.Credentials.CertificatePath(), []byte("invalid"), 0o600))
-	require.NoError(t, saveKeyPair(config))
+	require.NoError(t, savePeerCredentials(config))
 	files := newEtcdConfig(config, map[string]string{"first": "127.0.0.1:1"}).PeerTLSInfo
 	_, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile)
 	require.NoError(t, err)

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"fmt"
 	"log/slog"
 	"net/http/httptest"
 	"path/filepath"
@@ -17,7 +16,6 @@ import (
 
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
-	"drainless/internal/testing/knownissue"
 )
 
 // newPeerDialer returns a function that dials, as the member "first", a peer whose certificate has name and dnsNames.
@@ -26,7 +24,7 @@ func newPeerDialer(t *testing.T) func(name string, dnsNames ...string) error {
 	issuer, err := tls.LoadX509KeyPair(filepath.Join(authority.Directory, "ca.crt"), filepath.Join(authority.Directory, "ca.key"))
 	require.NoError(t, err)
 	config := MemberConfig{Credentials: authority.Issue(pki.RoleController, "first"), DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
-	require.NoError(t, saveKeyPair(config))
+	require.NoError(t, savePeerCredentials(config))
 	clientConfig, err := newEtcdConfig(config, map[string]string{"first": "127.0.0.1:0", "second": "127.0.0.1:0"}).PeerTLSInfo.ClientConfig()
 	require.NoError(t, err)
 	return func(name string, dnsNames ...string) error {
@@ -56,11 +54,7 @@ func TestMemberDialsOnlyCertificatesThatNameAMember(t *testing.T) {
 
 func TestMemberDialsNoCertificateOfSeveralRolesInAMembersName(t *testing.T) {
 	dialPeer := newPeerDialer(t)
-	var violation error
-	for _, dnsNames := range [][]string{{"*.drainless.internal"}, {pki.RoleHost.GetServerName(), pki.RoleController.GetServerName()}} {
-		if dialPeer("second", dnsNames...) == nil {
-			violation = fmt.Errorf("the dialer accepted a certificate with the DNS names %q", dnsNames)
-		}
-	}
-	knownissue.ExpectFailure(t, "etcd-dialer-accepts-wildcard", violation)
+	require.ErrorContains(t, dialPeer("second", "*.drainless.internal"), "excluded")
+	require.ErrorContains(t, dialPeer("second", pki.RoleHost.GetServerName(), pki.RoleController.GetServerName()), "excluded")
+	require.NoError(t, dialPeer("second", "second.example.com", pki.RoleController.GetServerName()))
 }

@@ -57,7 +57,7 @@ func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
 	// Only the leader knows whether its records are still unused.
 	mayDisprove := report.HasData && link.leadership.GetLineage().GetIsUnused()
 	if link.leadership.GetTakesPositionReports() && (report.IsStore || mayDisprove || err != nil && len(link.queue) < hostReplayBacklog) {
-		link.send(&relay.Envelope{Session: s.id, Node: s.node, Body: &relay.Envelope_PositionReport{PositionReport: report}})
+		link.send(s.addIdentity(&relay.Envelope{Body: &relay.Envelope_PositionReport{PositionReport: report}}))
 	}
 	if err != nil {
 		return status.Errorf(codes.FailedPrecondition, "%v; %s", err, witness.Remedy)

@@ -174,15 +174,21 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	}
 	if hello != nil {
 		s.helloCount++
-		hello.Session, hello.Node, hello.Stamp, hello.HelloNumber = s.id, s.node, s.stamp, s.helloCount
-		hello.CertificateSerialNumber, hello.CertificateNotBeforeUnix = s.certificate.SerialNumber, s.certificate.NotBeforeUnix
-		link.send(hello)
+		hello.Stamp, hello.HelloNumber = s.stamp, s.helloCount
+		link.send(s.addIdentity(hello))
 	}
 	if envelope != nil {
 		envelope.Session = s.id
 		link.send(envelope)
 	}
 	return nil
+}
+
+// addIdentity names the stream, its node and its certificate in envelope.
+func (s *session[Message, Command]) addIdentity(envelope *relay.Envelope) *relay.Envelope {
+	envelope.Session, envelope.Node = s.id, s.node
+	envelope.CertificateSerialNumber, envelope.CertificateNotBeforeUnix = s.certificate.SerialNumber, s.certificate.NotBeforeUnix
+	return envelope
 }
 
 // shouldDeferHello reports whether link lacks the node's Hello and is too busy for it. It needs both mutexes.

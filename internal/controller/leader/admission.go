@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"drainless/internal/controller/core/machine"
+	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
@@ -68,8 +70,8 @@ func (l *Leader) updateControllerHealth(name string) {
 
 func (l *Leader) applyHostHello(link *gatewayLink, envelope *relay.Envelope, hello *nodepb.HostHello) {
 	candidate := newNode(link, envelope, pki.RoleHost, process{address: hello.HandoffAddress, origin: hello.Origin})
-	certificate := pki.CertificateID{SerialNumber: envelope.CertificateSerialNumber, NotBeforeUnix: envelope.CertificateNotBeforeUnix}
-	if err := l.core.GetRevocations().CheckCertificate(candidate.Identity, certificate); err != nil {
+	certificate := getCertificateID(envelope)
+	if err := l.revocations.CheckCertificate(candidate.Identity, certificate); err != nil {
 		l.refuseProcess(candidate, err)
 		return
 	}
@@ -95,6 +97,21 @@ func (l *Leader) applyStoreHello(link *gatewayLink, envelope *relay.Envelope, he
 		l.startSession(candidate)
 		l.core.ConnectStore(candidate.Name, candidate.session, hello)
 	}
+}
+
+func getCertificateID(envelope *relay.Envelope) pki.CertificateID {
+	return pki.CertificateID{SerialNumber: envelope.CertificateSerialNumber, NotBeforeUnix: envelope.CertificateNotBeforeUnix}
+}
+
+// loadRevocations returns a read-only set.
+func loadRevocations(records []record.Record) *machine.Revocations {
+	var revocations []*record.Revocation
+	for _, value := range records {
+		if revocation, isRevocation := value.(*record.Revocation); isRevocation {
+			revocations = append(revocations, revocation)
+		}
+	}
+	return machine.LoadRevocations(nil, revocations)
 }
 
 func newNode(link *gatewayLink, envelope *relay.Envelope, role pki.Role, sender process) *node {

@@ -18,6 +18,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
@@ -61,6 +62,8 @@ type Leader struct {
 
 	mutex sync.Mutex
 	core  *core.Core
+	// revocations are those of the core once it is loaded.
+	revocations *machine.Revocations
 	// pendingGroups are the writes that no transaction has taken yet.
 	pendingGroups [][]record.Change
 	releaseQueue
@@ -83,7 +86,7 @@ func New(name string, term *etcd.Term, records []record.Record, voters []string)
 		name: name, term: term, startTime: time.Now(), closedStatus: newClosedStatus(records), hasEmptyRecords: len(records) == 0,
 		loaded: make(chan struct{}), ended: make(chan struct{}), writeQueued: make(chan struct{}, 1),
 		watchers: map[core.Topic]map[chan struct{}]struct{}{}, sessionTable: newSessionTable(),
-		trackedLinks: map[*gatewayLink]struct{}{}, reportedStreams: map[witness.Session]reportedStream{},
+		trackedLinks: map[*gatewayLink]struct{}{}, reportedStreams: map[witness.Session]reportedStream{}, revocations: loadRevocations(records),
 	}
 	l.tracker = witness.New(witness.Config{Lineage: term.GetLineage(), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Voters: voters}, l.startTime)
 	l.publishTracker()
@@ -161,6 +164,7 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 	}
 	l.update(func() {
 		close(l.loaded)
+		l.revocations = l.core.GetRevocations()
 		for link := range l.trackedLinks {
 			l.applyBatch(link, &relay.Batch{})
 		}

@@ -131,6 +131,9 @@ func (l *Leader) applyPositionReport(link *gatewayLink, envelope *relay.Envelope
 	if report.IsStore {
 		node.Role = pki.RoleStore
 	}
+	if l.revocations.CheckCertificate(node, getCertificateID(envelope)) != nil {
+		return // A removed node neither witnesses nor disproves the records. Its Hello gets the refusal.
+	}
 	switch err := l.tracker.Connect(l.lastReportedStream, node.Name, report); {
 	case err == nil && report.IsStore:
 		link.reports[envelope.Session], l.reportedStreams[l.lastReportedStream] = l.lastReportedStream, reportedStream{link, envelope.Session}

@@ -37,6 +37,7 @@ type Credentials struct {
 type tlsMaterial struct {
 	certificates []tls.Certificate
 	authorities  *x509.CertPool
+	authorityPEM []byte
 	expiryTime   time.Time
 }
 
@@ -229,5 +230,5 @@ func (c *Credentials) readMaterial() (*tlsMaterial, Identity, error) {
 	}
 	expiryTime := slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	identity, err := ParseIdentity(certificate.Leaf)
-	return &tlsMaterial{certificates: []tls.Certificate{certificate}, authorities: authorities, expiryTime: expiryTime}, identity, err
+	return &tlsMaterial{certificates: []tls.Certificate{certificate}, authorities: authorities, authorityPEM: authorityPEM, expiryTime: expiryTime}, identity, err
 }

@@ -2,58 +2,58 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/apiclient"
-	"drainless/internal/rpc/pki"
 )
 
-const (
-	reconcileInterval = 500 * time.Millisecond
-	// witnessReturnTimeout is how long the operator waits for a stopped witness. A confirmation aborts a wave.
-	witnessReturnTimeout = 15 * time.Second
-)
+const reconcileInterval = 500 * time.Millisecond
 
 // GetConfirmationCount returns how often Config.ConfirmsRecords has confirmed the controllers' records.
 func (c *Cluster) GetConfirmationCount() int { return int(c.confirmationCount.Load()) }
 
+// ConfirmRecords confirms the controllers' records as soon as the leader asks for it. A test calls
+// it once it has stopped a witness for good, which Config.ConfirmsRecords cannot know.
+func (c *Cluster) ConfirmRecords(ctx context.Context) error {
+	return c.confirmRecordsOnce(ctx, c.Operator, func(records *apiv1.Reconciliation) bool { return records.ConfirmationCode != "" })
+}
+
 // confirmRecords acts as the operator until ctx ends. Its client is its own, so that it keeps c.Operator idle.
 func (c *Cluster) confirmRecords(ctx context.Context, client *apiclient.Client) {
 	defer client.Close()
-	for deadline := time.Now().Add(witnessReturnTimeout); clock.Sleep(ctx, reconcileInterval) == nil; {
-		records, err := client.ReconcileCluster(ctx, &apiv1.ReconcileClusterRequest{})
-		if err != nil || !c.needsConfirmation(records) {
-			deadline = time.Now().Add(witnessReturnTimeout)
-		} else if records.State == apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION || time.Now().After(deadline) {
+	for ctx.Err() == nil {
+		_ = c.confirmRecordsOnce(ctx, client, needsConfirmation) // It fails only when ctx ends.
+	}
+}
+
+func (c *Cluster) confirmRecordsOnce(ctx context.Context, client *apiclient.Client, isNeeded func(*apiv1.Reconciliation) bool) error {
+	for {
+		if records, err := client.ReconcileCluster(ctx, &apiv1.ReconcileClusterRequest{}); err == nil && isNeeded(records) {
 			if _, err := client.ReconcileCluster(ctx, &apiv1.ReconcileClusterRequest{ConfirmationCode: records.ConfirmationCode}); err == nil {
 				c.confirmationCount.Add(1)
+				return nil
 			}
-			deadline = time.Now().Add(witnessReturnTimeout)
+		}
+		if err := clock.Sleep(ctx, reconcileInterval); err != nil {
+			return fmt.Errorf("the leader has accepted no confirmation of its records: %w", err)
 		}
 	}
 }
 
-// needsConfirmation reports whether no running process can end the leader's wait.
-func (c *Cluster) needsConfirmation(records *apiv1.Reconciliation) bool {
-	isRunning := func(node *Node) bool { return node != nil && node.GetPID() != 0 }
-	var lostCount, expectedCount int
-	for _, witness := range records.Witnesses {
-		switch {
-		case witness.State == apiv1.WitnessState_WITNESS_STATE_AGREES:
-		case witness.State != apiv1.WitnessState_WITNESS_STATE_EMPTY && isRunning(c.GetNode(witness.Name)):
-			expectedCount++
-		default:
-			lostCount++
-		}
+// needsConfirmation reports whether no start of a process can end the leader's wait.
+func needsConfirmation(records *apiv1.Reconciliation) bool {
+	isEmpty := func(witness *apiv1.WitnessStatus) bool {
+		return witness.State == apiv1.WitnessState_WITNESS_STATE_EMPTY
 	}
 	switch records.State {
 	case apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES:
-		return lostCount > 0
+		return slices.ContainsFunc(records.Witnesses, isEmpty)
 	case apiv1.RecordsState_RECORDS_STATE_UNWITNESSED:
-		return expectedCount == 0 && slices.ContainsFunc(c.GetNodes(pki.RoleStore), isRunning)
+		return !slices.ContainsFunc(records.Witnesses, func(witness *apiv1.WitnessStatus) bool { return !isEmpty(witness) })
 	default:
 		return records.State == apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION
 	}
