@@ -33,6 +33,7 @@ type agent struct {
 	logger        *slog.Logger
 	runtime       *runtimeDirectory
 	storePool     *pool.Pool
+	heartbeat     *heartbeat
 	bufferBudget  *blk.Budget
 	driver        vmm.Driver
 	network       *network.Driver
@@ -91,6 +92,10 @@ func Run(ctx context.Context, config Config) error {
 		vms: map[uint64]*vm{},
 	}
 	a.loadReleaseMark()
+	if a.heartbeat, err = openHeartbeat(runtime.path); err != nil {
+		return err
+	}
+	go a.heartbeat.run(ctx)
 	a.bufferBudget = blk.NewBudget(blk.DefaultBudgetBytes)
 	config.QEMU.Precopies = &qemu.PrecopySet{}
 	defer config.QEMU.Precopies.AbortAll()

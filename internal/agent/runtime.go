@@ -22,6 +22,7 @@ import (
 //	records/VM.damaged     a record that could not be read
 //	records/VM.end         the final state of an ended copy, until the controller has it
 //	pid-namespace-N        empty; N is that of the agent which has started the copies
+//	heartbeat              the monotonic time at which an agent last ran
 //	floors                 the floorTable of VMs without a record
 //	release-mark           the nodepb.ReleaseMark, if this boot has had one
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each

@@ -53,6 +53,7 @@ func newVM(a *agent, id uint64) *vm {
 		Logger:    a.logger.With("vm_id", formatID(id)),
 
 		WaitForFrames:   a.waitForFrames,
+		DiskClock:       a.heartbeat,
 		BufferAccount:   a.bufferBudget.NewAccount(),
 		OnQEMUMachine:   v.recordQEMUMachine,
 		OnUEFIVariables: v.recordUEFIVariables,

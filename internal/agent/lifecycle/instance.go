@@ -52,6 +52,8 @@ type Host struct {
 	Priority  Priority
 	Verifier  vdisk.Verifier
 	Logger    *slog.Logger
+	// DiskClock times the requests of the disks. It may be nil.
+	DiskClock blk.Clock
 	// BufferAccount bounds the buffers of the disks. It may be nil.
 	BufferAccount *blk.Account
 	// OnExitingVMM gets 1 when an instance is dropped, and -1 when its VMM is dead. It may be nil.
@@ -260,6 +262,7 @@ func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint
 	return volume.Open(volume.Config{
 		Assignment:           assignment,
 		Resources:            i.directory,
+		Clock:                i.host.DiskClock,
 		BufferAccount:        i.host.BufferAccount,
 		Scheduler:            i.host.Scheduler,
 		Logger:               i.host.Logger,

@@ -22,7 +22,8 @@ type Config struct {
 	Resources  Resources
 	Scheduler  task.Scheduler
 	Logger     *slog.Logger
-	// BufferAccount may be nil.
+	// Clock and BufferAccount may be nil.
+	Clock         blk.Clock
 	BufferAccount *blk.Account
 	// ExtraFeatures are virtio features that the devices offer besides the usual ones.
 	ExtraFeatures uint64

@@ -128,23 +128,25 @@ func (v *volume) serveDevice(isIntakeBlocked bool) error {
 	}
 	config := &v.set.config
 	queueCount, queueSize := int(v.spec.QueueCount), getQueueSize(v.spec)
-	logBytes := blk.GetLogBytes(queueCount, queueSize)
+	maxRingSize := queueSize
 	if config.CanExceedQueueDepth {
-		logBytes = blk.GetLogBytes(queueCount, blk.MaxQueueSize)
+		maxRingSize = blk.MaxQueueSize
 	}
-	log, err := config.Resources.MapLog(v.slot, logBytes)
+	logBytes := blk.GetLogBytes(queueCount, maxRingSize)
+	log, err := config.Resources.MapLog(v.slot, logBytes+blk.GetIntakeTimeBytes(queueCount, maxRingSize))
 	if err != nil {
 		return err
 	}
 	v.device, err = blk.New(blk.Config{
-		GetTime:       config.Scheduler.Now,
+		Clock:         config.Clock,
 		SizeBytes:     v.spec.SizeBytes,
 		Serial:        vdisk.ID(v.spec.Id).String(),
 		QueueCount:    queueCount,
 		QueueSize:     queueSize,
 		Account:       config.BufferAccount,
 		ReadCredit:    &v.set.readCredit,
-		Log:           log,
+		Log:           log[:logBytes],
+		IntakeTimes:   log[logBytes:],
 		Storage:       v,
 		KeepOutcome:   v.attachment.KeepOutcome,
 		ExtraFeatures: config.ExtraFeatures,

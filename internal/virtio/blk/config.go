@@ -3,7 +3,6 @@ package blk
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/virtio/inflight"
@@ -42,8 +41,10 @@ type Config struct {
 	// A driver may use fewer queues than QueueCount, and any ring size that fits Log.
 	QueueCount int
 	QueueSize  int
-	// GetTime is the clock of the latency measurements. It may be nil.
-	GetTime func() time.Time
+	// Clock times the requests. It may be nil.
+	Clock Clock
+	// IntakeTimes is nil, or GetIntakeTimeBytes of 8-byte aligned memory that survives with Log.
+	IntakeTimes []byte
 	// ExtraFeatures are offered beside Features.
 	ExtraFeatures uint64
 	// Log is at least GetLogBytes(QueueCount, QueueSize) bytes of memory that survives a

@@ -58,7 +58,7 @@ func New(config Config) (*Device, error) {
 	if config.MaxDispatchedBytes == 0 {
 		config.MaxDispatchedBytes = DefaultMaxDispatchedBytes
 	}
-	return &Device{config: config, log: log, meter: newMeter(config.GetTime, config.QueueCount, log.GetMaxRingSize()), bases: make([]uint16, config.QueueCount)}, nil
+	return &Device{config: config, log: log, meter: newMeter(config, log.GetMaxRingSize()), bases: make([]uint16, config.QueueCount)}, nil
 }
 
 func (d *Device) unlock() {
@@ -137,6 +137,7 @@ func (d *Device) stopRun() {
 	}
 	r.isClosed.Store(true)
 	r.updateAccount()
+	d.meter.recordStop()
 	for _, q := range r.queues {
 		d.bases[q.index] = q.ring.GetNextAvailableIndex()
 	}

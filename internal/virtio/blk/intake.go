@@ -147,6 +147,7 @@ func (r *run) takeRequests(q *queue, maxCount int) {
 		}
 		if takenCount == maxCount || !r.canTakeRequest() {
 			r.backlog, q.isInBacklog = append(r.backlog, q), true
+			r.device.meter.recordBacklog(q)
 			return
 		}
 		req := r.parseRequest(q, head)

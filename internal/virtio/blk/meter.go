@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unsafe"
 )
 
 // SlowRequestLatency is the timeout of a database's clients.
@@ -15,7 +16,7 @@ var LatencyBounds = [...]time.Duration{
 	50 * time.Millisecond, 100 * time.Millisecond, SlowRequestLatency, 500 * time.Millisecond, 2 * time.Second, 10 * time.Second,
 }
 
-// Histogram has the latencies of requests, from their intake to their completion.
+// Histogram has the latencies of requests, from their arrival in a ring to their completion.
 type Histogram struct {
 	// Counts has one more bucket for the latencies above all LatencyBounds.
 	Counts [len(LatencyBounds) + 1]uint64
@@ -45,40 +46,65 @@ type Timing struct {
 	AgesMicroseconds []uint32
 }
 
-// meter outlasts a device's runs, so a replay's latency includes its pause. Its times
-// are offsets from the device's creation. Device.mutex guards it.
+// Clock is a monotonic clock that the processes of a host share.
+type Clock interface {
+	Now() time.Duration
+	// GetPreviousProcessEnd returns when the previous user of Config.Log was last known to run.
+	GetPreviousProcessEnd() time.Duration
+	// GetSuspensionStart returns when this process last ran, if it was suspended until about now. Otherwise it returns now.
+	GetSuspensionStart(now time.Duration) time.Duration
+}
+
+type zeroClock struct{}
+
+func (zeroClock) Now() time.Duration                             { return 0 }
+func (zeroClock) GetPreviousProcessEnd() time.Duration           { return 0 }
+func (zeroClock) GetSuspensionStart(time.Duration) time.Duration { return 0 }
+
+// meter outlasts a device's runs, so a replay's latency includes its pause. Device.mutex guards it.
 type meter struct {
-	getTime    func() time.Time
-	createTime time.Time
+	clock Clock
 	// now is read once for each batch of requests.
 	now time.Duration
 	// intakeTimes is indexed by queue and head.
-	intakeTimes    [][]time.Duration
+	intakeTimes [][]time.Duration
+	rings       []ringTiming
+	// stopTime is when the rings were last served, by any process or host.
+	stopTime       time.Duration
 	stallStartTime time.Duration
 	impact         Impact
 	reads, writes  Histogram
 }
 
-func newMeter(getTime func() time.Time, queueCount, ringSize int) meter {
-	if getTime == nil {
-		getTime = func() time.Time { return time.Time{} }
-	}
-	intakeTimes := slices.Collect(slices.Chunk(make([]time.Duration, queueCount*ringSize), ringSize))
-	return meter{getTime: getTime, createTime: getTime(), intakeTimes: intakeTimes}
+// GetIntakeTimeBytes returns the size of Config.IntakeTimes for rings of up to ringSize entries.
+func GetIntakeTimeBytes(queueCount, ringSize int) int {
+	return queueCount * ringSize * int(unsafe.Sizeof(time.Duration(0)))
 }
 
-func (m *meter) readClock() { m.now = m.getTime().Sub(m.createTime) }
-
-// recordIntake precedes admitRequest for a request that is not a replay.
-func (r *run) recordIntake(req *request, isFirstOfBatch bool) {
-	m := &r.device.meter
-	if isFirstOfBatch {
-		m.readClock()
+func newMeter(config Config, ringSize int) meter {
+	m := meter{clock: config.Clock, rings: make([]ringTiming, config.QueueCount)}
+	if m.clock == nil {
+		m.clock = zeroClock{}
 	}
-	if m.intakeTimes[req.queue.index][req.head] = m.now; r.storageRequestCount == 0 {
-		m.stallStartTime = m.now
+	m.stopTime = m.clock.GetPreviousProcessEnd()
+	m.stallStartTime = m.stopTime
+	var intakeTimes []time.Duration
+	if config.IntakeTimes == nil {
+		intakeTimes = make([]time.Duration, config.QueueCount*ringSize)
+	} else {
+		bytes := config.IntakeTimes[:GetIntakeTimeBytes(config.QueueCount, ringSize)]
+		intakeTimes = unsafe.Slice((*time.Duration)(unsafe.Pointer(&bytes[0])), config.QueueCount*ringSize)
 	}
+	for index, intakeTime := range intakeTimes {
+		if intakeTime == 0 { // Release e5a5bb6 logs requests without their times.
+			intakeTimes[index] = m.stopTime
+		}
+	}
+	m.intakeTimes = slices.Collect(slices.Chunk(intakeTimes, ringSize))
+	return m
 }
+
+func (m *meter) readClock() { m.now = m.clock.Now() }
 
 func (r *run) recordCompletions(round []*request) {
 	m := &r.device.meter
@@ -166,6 +192,7 @@ func (d *Device) ImportTiming(timing Timing, age time.Duration) {
 	m := &d.meter
 	m.readClock()
 	m.impact, m.stallStartTime = timing.Impact, m.now-age-timing.CurrentStall
+	m.stopTime = m.now - age
 	ages := timing.AgesMicroseconds
 	for intakeTime := range d.iterateIntakeTimes {
 		if *intakeTime = m.now - age; len(ages) > 0 {

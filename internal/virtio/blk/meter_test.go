@@ -11,13 +11,63 @@ import (
 	"drainless/internal/virtio/blk/blktest"
 )
 
+type manualClock struct {
+	now, previousProcessEnd time.Duration
+	// suspension is how long the process has not run.
+	suspension time.Duration
+}
+
+func (c *manualClock) Now() time.Duration                                 { return c.now }
+func (c *manualClock) GetPreviousProcessEnd() time.Duration               { return c.previousProcessEnd }
+func (c *manualClock) GetSuspensionStart(now time.Duration) time.Duration { return now - c.suspension }
+
 func newTimedFixture(t *testing.T) (f *fixture, advanceClock func(milliseconds time.Duration)) {
-	now := time.Unix(1, 0)
+	clock := &manualClock{now: time.Second, previousProcessEnd: time.Second}
 	f = newStoppedFixture(t, getDefaultGuestConfig())
-	f.config.GetTime = func() time.Time { return now }
+	f.config.Clock, f.config.IntakeTimes = clock, make([]byte, blk.GetIntakeTimeBytes(f.config.QueueCount, f.config.QueueSize))
 	f.createDevice()
 	f.startDevice()
-	return f, func(milliseconds time.Duration) { now = now.Add(milliseconds * time.Millisecond) }
+	return f, func(milliseconds time.Duration) { clock.now += milliseconds * time.Millisecond }
+}
+
+func TestLatencyIncludesTheTimeWithoutAProcess(t *testing.T) {
+	f, advanceClock := newTimedFixture(t)
+	clock := f.config.Clock.(*manualClock)
+	advanceClock(5000)
+	f.submitWrite(0, 0, blockBytes, 1)
+	advanceClock(300)
+	clock.previousProcessEnd = clock.now
+	f.createDevice()
+	f.submitRead(1, blockBytes, blockBytes)
+	advanceClock(1000)
+	f.startDevice()
+	f.submitRead(1, blockBytes, blockBytes)
+	f.storage.CompleteAll()
+	require.Equal(t, blk.Impact{Stall: time.Second, MaxLatency: 1300 * time.Millisecond, RequestCount: 3, SlowRequestCount: 2}, f.device.TakeImpact())
+	reads, writes := f.device.GetHistograms()
+	require.Equal(t, time.Second, reads.Sum)
+	require.Equal(t, 1300*time.Millisecond, writes.Sum)
+}
+
+func TestLatencyIncludesASuspensionOfTheProcess(t *testing.T) {
+	f, advanceClock := newTimedFixture(t)
+	advanceClock(5000)
+	f.config.Clock.(*manualClock).suspension = time.Second
+	f.submitRead(0, 0, blockBytes)
+	f.submitRead(0, 0, blockBytes) // It has arrived after the previous scan.
+	f.storage.CompleteAll()
+	require.Equal(t, blk.Impact{Stall: time.Second, MaxLatency: time.Second, RequestCount: 2, SlowRequestCount: 1}, f.device.TakeImpact())
+}
+
+func TestLatencyIncludesABlockedIntake(t *testing.T) {
+	f, advanceClock := newTimedFixture(t)
+	f.device.SetIntakeBlocked(true)
+	advanceClock(5000)
+	f.submitRead(0, 0, blockBytes)
+	advanceClock(1000)
+	f.device.SetIntakeBlocked(false)
+	f.storage.CompleteAll()
+	require.Equal(t, blk.Impact{Stall: time.Second, MaxLatency: time.Second, RequestCount: 1, SlowRequestCount: 1}, f.device.TakeImpact())
 }
 
 func TestStallExcludesIdleTimeAndIncludesARollback(t *testing.T) {

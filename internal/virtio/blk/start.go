@@ -293,16 +293,18 @@ func (d *Device) openRun(r *run, plan startPlan, configs []QueueConfig) error {
 	}
 	for position, q := range r.queues {
 		repair, usedIndex := plan.repairs[position], q.ring.GetUsedIndex()
-		if q.log.IsInitialized() {
-			q.log.Repair(repair)
-		} else {
+		isNewRing := !q.log.IsInitialized()
+		if isNewRing {
 			q.log.Initialize(q.getIdentity(), usedIndex)
+		} else {
+			q.log.Repair(repair)
 		}
 		// Heads are marked in ring order and each gets exactly one used element.
 		q.ring.SetNextAvailableIndex(usedIndex + uint16(repair.PendingCount))
 		if testhook.IsMutated(testhook.CompleteTwice) {
 			q.ring.SetNextAvailableIndex(configs[position].Base)
 		}
+		d.meter.recordStart(q, isNewRing)
 		r.pendingCount += repair.PendingCount
 	}
 	d.log.SetStarted()
