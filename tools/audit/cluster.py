@@ -47,6 +47,7 @@ class Cluster:
         self.binary = binary
         self.directory = directory
         self.history_directory = directory / "history"
+        self.confirmation_count = 0
 
     def try_command(self, command: str) -> subprocess.CompletedProcess[str]:
         arguments: list[str | Path] = [self.binary, *command.split(), "--output", "json"]
@@ -64,9 +65,19 @@ class Cluster:
 
     def run_command(self, command: str) -> Any:
         result = self.try_command(command)
+        if result.returncode != 0 and "drainless cluster reconcile" in result.stderr and self.confirm_records():
+            result = self.try_command(command)
         if result.returncode != 0:
             raise AuditError(f"`drainless {command}` exited with code {result.returncode}: {result.stderr}")
         return json.loads(result.stdout or "null")
+
+    def confirm_records(self) -> bool:
+        """Acts as the operator whom the leader asks for a confirmation. Returns whether it gave one."""
+        code = self.run_command("cluster reconcile")["confirmation_code"]
+        if code:
+            self.run_command(f"cluster reconcile --confirm {code}")
+            self.confirmation_count += 1
+        return bool(code)
 
     def get_vm(self, name: str) -> JsonObject:
         return next(vm for vm in self.run_command(f"vm list --prefix {name}") if vm["spec"]["name"] == name)

@@ -124,6 +124,7 @@ def run_session(session_type: type[Session], binary: Path, directory: Path, seed
         return session.findings
     finally:
         cluster.try_command("cluster down")
+        session.findings.notes.append(f"{cluster.confirmation_count} confirmations of the controllers' records")
     session.check_boots(check_history(read_history(binary, cluster.history_directory), session.findings))
     for log in (directory / "cluster" / "logs").iterdir():
         session.findings.require("\npanic: " not in log.read_text(), "crash", f"{log} has a panic")

@@ -151,7 +151,7 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	b.printProgress("starting the controllers")
 	b.cluster, err = cluster.Start(cluster.Config{
 		Plan: plan, Directory: b.directory, Binary: b.binary, HistoryDirectory: b.getHistoryDirectory(), TemporaryDirectories: b.temporaryDirectories,
-		StoreDirectory: filepath.Join(b.credentialsDirectory, "stores"),
+		StoreDirectory: filepath.Join(b.credentialsDirectory, "stores"), ConfirmsRecords: true,
 		OnCrash: func(node *cluster.Node, err error) {
 			b.crashCount.Add(1)
 			b.printProgress("%s has crashed: %v", node.Name, err)

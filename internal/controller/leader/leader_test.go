@@ -86,7 +86,7 @@ func TestGatewayReceivesLeaderHeartbeatsDuringIndexing(t *testing.T) {
 	})
 	group.Go(func() error { return current.ServeGateway("gateway", stream) })
 	hello := &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: &nodepb.StoreHello{Features: feature.ListNames(), Position: &nodepb.StorePosition{Incarnation: 1}}}}
-	stream.toLeader <- &relay.Batch{Envelopes: []*relay.Envelope{{Session: 7, Node: "store", Body: &relay.Envelope_StoreMessage{StoreMessage: hello}}}}
+	stream.toLeader <- &relay.Batch{Features: feature.ListNames(), Envelopes: []*relay.Envelope{{Session: 7, Node: "store", Body: &relay.Envelope_StoreMessage{StoreMessage: hello}}}}
 	for range 3 {
 		require.Empty(t, stream.receiveCommands())
 	}

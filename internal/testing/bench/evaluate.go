@@ -158,6 +158,7 @@ func (run *coordinator) describeMachines(report *Report) {
 			RestartCount: target.restartCount, ClockOffset: stats.ToMilliseconds(target.clockOffset), Settings: settings,
 		})
 		maps.Copy(report.UnexpectedExits, status.GetCrashCounts())
+		report.ConfirmationCount += status.GetConfirmationCount()
 		if name := status.GetStoreFileSystem(); name != "" && !slices.Contains(fileSystems, name) {
 			fileSystems = append(fileSystems, name)
 		}

@@ -57,6 +57,7 @@ type Report struct {
 	FaultLog           []FaultLogEntry   `json:"fault_log"`
 	FailureReasons     map[string]int    `json:"failed_attempt_reasons"`
 	UnexpectedExits    map[string]uint32 `json:"unexpected_exits"`
+	ConfirmationCount  uint32            `json:"record_confirmations"`
 
 	CPUSeconds      map[string]float64 `json:"cpu_seconds"`
 	Resources       []ResourceSample   `json:"resources"`

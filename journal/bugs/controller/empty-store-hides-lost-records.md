@@ -4,6 +4,6 @@
 
 **Cause.** Any admitted store node outweighed all refusals, and the leader knew only those of its own gateway.
 
-**Fix.** Every gateway reports its refusals, and the leader [counts the store nodes](../../../docs/internals/controller.md#missing-records) on each side. One refused node beside an admitted one still stops nothing, since its position may be wrong, but `cluster status` names it.
+**Fix.** Every gateway reports its refusals, and the leader [counts the store nodes](../../../docs/internals/controller.md#witnessed-records) on each side. One refused node beside an admitted one still stops nothing, since its position may be wrong, but `cluster status` names it.
 
 **Test.** `TestEmptyStoreHidesNoLostRecords`, `TestEvidenceOfMissingRecords`.

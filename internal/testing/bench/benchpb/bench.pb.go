@@ -242,9 +242,11 @@ type MachineStatus struct {
 	// Exits of this session's nodes that no action caused, by node name.
 	CrashCounts map[string]uint32 `protobuf:"bytes,9,rep,name=crash_counts,json=crashCounts,proto3" json:"crash_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By role, for the roles that the machine has.
-	Settings      map[string]*RoleSettings `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings map[string]*RoleSettings `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// How often this session has run `cluster reconcile --confirm`.
+	ConfirmationCount uint32 `protobuf:"varint,11,opt,name=confirmation_count,json=confirmationCount,proto3" json:"confirmation_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MachineStatus) Reset() {
@@ -345,6 +347,13 @@ func (x *MachineStatus) GetSettings() map[string]*RoleSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *MachineStatus) GetConfirmationCount() uint32 {
+	if x != nil {
+		return x.ConfirmationCount
+	}
+	return 0
 }
 
 // RoleSettings is how the nodes of one role differ from an installation with default settings.
@@ -1009,7 +1018,7 @@ const file_internal_testing_bench_benchpb_bench_proto_rawDesc = "" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1b\n" +
 	"\tplan_hash\x18\x02 \x01(\x06R\bplanHash\x12#\n" +
 	"\rmachine_index\x18\x03 \x01(\rR\fmachineIndex\x12(\n" +
-	"\x10include_cpu_time\x18\x04 \x01(\bR\x0eincludeCpuTime\"\x92\x05\n" +
+	"\x10include_cpu_time\x18\x04 \x01(\bR\x0eincludeCpuTime\"\xc1\x05\n" +
 	"\rMachineStatus\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x17\n" +
@@ -1022,7 +1031,8 @@ const file_internal_testing_bench_benchpb_bench_proto_rawDesc = "" +
 	"\x06cpu_ns\x18\b \x03(\v2&.drainless.v1.MachineStatus.CpuNsEntryR\x05cpuNs\x12O\n" +
 	"\fcrash_counts\x18\t \x03(\v2,.drainless.v1.MachineStatus.CrashCountsEntryR\vcrashCounts\x12E\n" +
 	"\bsettings\x18\n" +
-	" \x03(\v2).drainless.v1.MachineStatus.SettingsEntryR\bsettings\x1a8\n" +
+	" \x03(\v2).drainless.v1.MachineStatus.SettingsEntryR\bsettings\x12-\n" +
+	"\x12confirmation_count\x18\v \x01(\rR\x11confirmationCount\x1a8\n" +
 	"\n" +
 	"CpuNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

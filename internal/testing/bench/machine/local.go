@@ -271,7 +271,7 @@ func (local *Local) CollectHistory(context.Context) error { return local.powerOf
 // GetStatus implements Machine.
 func (local *Local) GetStatus(_ context.Context, includeCPUTime bool) (*benchpb.MachineStatus, error) {
 	status := proto.CloneOf(local.status)
-	status.CrashCounts = map[string]uint32{}
+	status.CrashCounts, status.ConfirmationCount = map[string]uint32{}, uint32(local.Cluster.GetConfirmationCount())
 	for _, node := range local.Cluster.Nodes {
 		if count := node.GetCrashCount(); count > 0 {
 			status.CrashCounts[node.Name] = uint32(count)
