@@ -20,6 +20,7 @@ import (
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/fault"
+	"drainless/internal/testing/testnetwork"
 )
 
 const (
@@ -224,4 +225,43 @@ func TestUEFIGuestsOfTheReleaseKeepTheirVariables(t *testing.T) {
 	require.False(t, tryVariableWrite(t, directory, "D"))
 	moved.restartAfterPowerLoss()
 	require.Equal(t, []string{"A", "B", "C"}, moved.listVariables())
+}
+
+func TestUEFIVariablesCanBeExportedResetAndImported(t *testing.T) {
+	const diskName = "uefi/uefi-variables"
+	t.Parallel()
+	v := startCluster(t).createUEFIVM()
+	v.run("%s", formatVariableWrite("Test"))
+	savedPath, zerosPath := filepath.Join(t.TempDir(), "saved"), filepath.Join(t.TempDir(), "zeros")
+	require.NoError(t, os.WriteFile(zerosPath, make([]byte, apiv1.UEFIVariablesDiskBytes), 0o600))
+	output, err := v.tryCommand("disk", "import", diskName, zerosPath, "--overwrite")
+	require.Error(t, err, output)
+
+	v.runCommand("vm", "stop", v.name, "--force")
+	v.runCommand("disk", "export", diskName, savedPath)
+	require.Contains(t, v.runCommand("disk", "recover", diskName), diskName)
+	v.runCommand("disk", "import", diskName, zerosPath, "--overwrite")
+	v.startCold("host-1")
+	require.Empty(t, v.listVariables())
+
+	v.runCommand("vm", "stop", v.name, "--force")
+	v.runCommand("disk", "import", diskName, savedPath, "--overwrite")
+	v.startCold("host-0")
+	require.Equal(t, []string{"Test"}, v.listVariables())
+}
+
+// A cold start launches QEMU twice, each time with the guest's taps.
+func TestUEFIGuestHasItsNetworkAfterAColdStartAndAMigration(t *testing.T) {
+	network := createIsolatedNetwork(t)
+	if network == nil {
+		return
+	}
+	c := startCluster(t, func(config *cluster.Config) { config.NodeFlags = network.GetNodeFlags() })
+	v := c.createNetworkedVM("--nic="+testnetwork.Name, "--firmware=uefi", "--memory=320MiB")
+	client := startTraffic(t, network)
+	client.waitForReply()
+	c.waitForTapCount(1)
+	v.migrate()
+	client.waitForReply()
+	c.waitForTapCount(1)
 }
