@@ -26,8 +26,6 @@ type manualLink struct {
 	isClosed bool
 }
 
-func (*manualLink) GetVersion() uint32 { return wire.ProtocolVersion }
-
 func (*manualLink) Wake()    {}
 func (l *manualLink) Close() { l.isClosed = true }
 

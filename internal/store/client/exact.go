@@ -13,7 +13,6 @@ import (
 
 // PreviousStates is the assignment of a cold start, or the grant of an import or export. nodepb.DiskAssignment describes the states.
 type PreviousStates interface {
-	GetPreviousStoreState() []byte
 	GetMergedStoreState() []byte
 	GetExactStoreState() []byte
 }
@@ -21,12 +20,6 @@ type PreviousStates interface {
 // ImportPreviousStates takes the positions that earlier owners have left.
 func (a *Attachment) ImportPreviousStates(states PreviousStates) error {
 	merged, exact := states.GetMergedStoreState(), states.GetExactStoreState()
-	if len(exact) == 0 {
-		// A controller of an earlier release does not know whether the grants since the state's have been used.
-		if merged = states.GetPreviousStoreState(); GetStateGrant(a.grant.Disk, len(a.segments), merged)+1 >= a.grant.Number {
-			return a.ImportPositions(merged)
-		}
-	}
 	if err := a.ImportPositions(exact); err != nil || len(merged) == 0 {
 		return err
 	}

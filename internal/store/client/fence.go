@@ -50,9 +50,7 @@ func (s *session) buildFenceRequest(message *wire.Message, seg *segment, slot in
 	} else {
 		message.BlockCount = s.getOutageMask(seg)
 	}
-	if flags != 0 && seg.members[slot].lane.peer.link.GetVersion() > wire.MinProtocolVersion {
-		message.Flags |= flags
-	}
+	message.Flags |= flags
 }
 
 func (s *session) acknowledgeFence(seg *segment, slot int, reply *wire.Message) {

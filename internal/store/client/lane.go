@@ -46,9 +46,9 @@ func (l *lane) markReady(class priority) {
 }
 
 // enqueue queues one of the sends of an unfinished operation. If the link is
-// not up, or its protocol cannot express the operation, a later connection sends it.
+// not up, a later connection sends it.
 func (l *lane) enqueue(send *listNode) {
-	if l.state == linkUp && !send.isLinked() && (!send.operation.isLost || l.peer.link.GetVersion() > wire.MinProtocolVersion) {
+	if l.state == linkUp && !send.isLinked() {
 		l.queues[send.operation.class].pushBack(send)
 		l.markReady(send.operation.class)
 	}

@@ -129,8 +129,6 @@ func (l *lane) advanceEcho() {
 	case l.state == linkDown && (l.echo == echoQueued || l.echo == echoSent):
 		l.echo = echoFailed
 	case l.state != linkUp || l.echo != echoUnsent:
-	case l.peer.link.GetVersion() == wire.MinProtocolVersion:
-		l.echo = echoAnswered
 	default:
 		l.echo = echoQueued
 		l.peer.wakeLink(priorityBulk) // A replay must find the bulk connection open.

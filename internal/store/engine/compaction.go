@@ -123,7 +123,7 @@ func (e *Engine) getStepLimits() stepLimits {
 	switch {
 	case e.meanCommitBytes >= largeCommitBytes:
 		return stepLimits{largeStepPageCount, largeStepPageCount}
-	case e.getSlack() > 0:
+	case e.getHeadroomRatio() > 0:
 		return stepLimits{stepPageCount, pacedSpanPageCount}
 	}
 	return stepLimits{stepPageCount, stepPageCount}

@@ -106,15 +106,15 @@ func (e *Engine) isCompactionBehind() bool {
 func (e *Engine) getTargetFileCount() int { return e.getLiveFileCount(targetSpacePercent) + 2 }
 func (e *Engine) getMaxFileCount() int    { return e.getLiveFileCount(maxSpacePercent) + 4 }
 
-// GetSlack returns how much Maintain can be postponed in favor of commits: 1 if it
+// GetHeadroomRatio returns how much Maintain can be postponed in favor of commits: 1 if it
 // has kept up, falling to 0 well before writers would have to wait for it.
-func (e *Engine) GetSlack() float64 {
+func (e *Engine) GetHeadroomRatio() float64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.getSlack()
+	return e.getHeadroomRatio()
 }
 
-func (e *Engine) getSlack() float64 {
+func (e *Engine) getHeadroomRatio() float64 {
 	if e.files.isFull {
 		return 0
 	}

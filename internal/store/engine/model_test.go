@@ -102,7 +102,7 @@ func (s *modelSegment) settle(watermark vdisk.Version) {
 	}
 }
 
-func (s *modelSegment) void(low, high vdisk.Version) {
+func (s *modelSegment) discardWrites(low, high vdisk.Version) {
 	s.unsettled = slices.DeleteFunc(s.unsettled, func(extent Extent) bool {
 		return low.Less(extent.Version) && extent.Version.Less(high)
 	})

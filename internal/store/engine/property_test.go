@@ -105,7 +105,7 @@ func (r *crashRun) mutate() {
 	case draw < 188:
 		low, high := r.drawVersion(), r.drawVersion()
 		position, err := r.engine.Void(key, low, high)
-		r.record(position, err, func(m model) { m.ensureSegment(key).void(low, high) })
+		r.record(position, err, func(m model) { m.ensureSegment(key).discardWrites(low, high) })
 	case draw < 199:
 		// Large blobs make records span files, and checkpoints span commits.
 		metadata := slices.Repeat([]byte{byte(r.sequence)}, []int{0, 100, 100, 5000, 70_000}[r.random.IntN(5)])

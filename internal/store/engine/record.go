@@ -164,7 +164,7 @@ func (x *index) applyRecord(d *decoder) error {
 		x.dropPossiblyVoid(s, watermark)
 		x.settle(s, watermark)
 	case recordVoid:
-		x.void(s, d.readVersion(), d.readVersion())
+		x.discardWrites(s, d.readVersion(), d.readVersion())
 	case recordMetadata:
 		x.setMetadata(s, d.readBlob())
 	case recordDelete:

@@ -155,13 +155,13 @@ func TestSlackEndsBeforeWritersWait(t *testing.T) {
 	_, _, err := e.WriteBatch(testKey, newBlockWrites(0, blockCount))
 	require.NoError(t, err)
 	runUntilIdle(t, e)
-	require.InDelta(t, 1, e.GetSlack(), 0)
+	require.InDelta(t, 1, e.GetHeadroomRatio(), 0)
 
 	// Files are created in time, but nothing is compacted.
 	hasPartialSlack := false
-	for sequence := uint64(blockCount + 1); e.GetSlack() > 0; sequence++ {
+	for sequence := uint64(blockCount + 1); e.GetHeadroomRatio() > 0; sequence++ {
 		require.Less(t, e.files.inUseCount, e.getMaxFileCount())
-		hasPartialSlack = hasPartialSlack || e.GetSlack() < 1
+		hasPartialSlack = hasPartialSlack || e.GetHeadroomRatio() < 1
 		writeBlock(t, e, sequence%blockCount, sequence)
 		settleSequence(t, e, sequence)
 		require.NoError(t, e.files.ensureFreeFiles(e.getFreeFileTarget()))
@@ -169,5 +169,5 @@ func TestSlackEndsBeforeWritersWait(t *testing.T) {
 	require.True(t, hasPartialSlack)
 	require.Greater(t, e.files.inUseCount, e.getTargetFileCount())
 	runUntilIdle(t, e)
-	require.InDelta(t, 1, e.GetSlack(), 0)
+	require.InDelta(t, 1, e.GetHeadroomRatio(), 0)
 }

@@ -132,7 +132,7 @@ func (x *index) settle(s *segment, watermark vdisk.Version) {
 	x.imageBytes -= zeroCount * writeRecordBytes
 }
 
-func (x *index) void(s *segment, low, high vdisk.Version) {
+func (x *index) discardWrites(s *segment, low, high vdisk.Version) {
 	x.dropUnsettled(s, func(version vdisk.Version) bool { return low.Less(version) && version.Less(high) })
 }
 

@@ -131,7 +131,7 @@ func (c *Conn) run(source wire.Source, receive func([]wire.Message)) error {
 }
 
 func (c *Conn) writeMessages(source wire.Source) error {
-	encoder := wire.Encoder{Version: c.version}
+	encoder := wire.Encoder{}
 	for c.ctx.Err() == nil {
 		if err := c.writePending(&encoder, source); err != nil {
 			return err
@@ -167,7 +167,7 @@ func (c *Conn) writePending(encoder *wire.Encoder, source wire.Source) (err erro
 }
 
 func (c *Conn) readMessages(receive func([]wire.Message)) error {
-	decoder := wire.Decoder{Version: c.version, BorrowsData: !c.liveness.isDialer}
+	decoder := wire.Decoder{BorrowsData: !c.liveness.isDialer}
 	for {
 		kind, payload, err := c.reader.Next()
 		if err != nil {

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/pki"
@@ -75,18 +76,17 @@ type outgoingLink struct {
 	// isSplit is true once the current connection has a bulk connection.
 	isSplit atomic.Bool
 	cancel  context.CancelFunc
-	version atomic.Uint32
 }
 
 func (l *outgoingLink) Wake()  { signalWake(l.wakeSignal) }
 func (l *outgoingLink) Close() { l.cancel() }
 
-func (l *outgoingLink) GetVersion() uint32 { return l.version.Load() }
-
 // maintain connects and reconnects until ctx ends.
 func (l *outgoingLink) maintain(ctx context.Context) {
 	logger := l.dialer.logger.With("store", l.node, "address", l.address)
-	delay, isReportedDown := minRedialDelay, false
+	// Each delay is from half to all of a bound that doubles from minRedialDelay to maxRedialDelay.
+	delays := backoff.ExponentialBackOff{InitialInterval: minRedialDelay * 3 / 4, MaxInterval: maxRedialDelay * 3 / 4, Multiplier: 2, RandomizationFactor: 1.0 / 3}
+	isReportedDown := false
 	for {
 		var connectTime time.Time
 		err := l.runConnection(ctx, func() {
@@ -105,12 +105,11 @@ func (l *outgoingLink) maintain(ctx context.Context) {
 			isReportedDown = true
 		}
 		if !connectTime.IsZero() && time.Since(connectTime) > maxRedialDelay {
-			delay = minRedialDelay
+			delays.Reset()
 		}
-		if clock.Sleep(ctx, delay/2+rand.N(delay/2)) != nil {
+		if clock.Sleep(ctx, delays.NextBackOff()) != nil {
 			return
 		}
-		delay = min(2*delay, maxRedialDelay)
 	}
 }
 
@@ -121,9 +120,8 @@ func (l *outgoingLink) runConnection(ctx context.Context, onConnected func()) er
 		return err
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	l.version.Store(conn.version)
 	onConnected()
-	if endpoint, canSplit := l.endpoint.(wire.SplitEndpoint); canSplit && conn.version > wire.MinProtocolVersion {
+	if endpoint, canSplit := l.endpoint.(wire.SplitEndpoint); canSplit {
 		return l.runSplit(conn, endpoint)
 	}
 	return conn.run(l.endpoint, l.endpoint.Receive)

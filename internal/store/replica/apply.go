@@ -102,8 +102,8 @@ func (s *segment) applyExtents(t *transfer, reply *wire.Message) error {
 		switch extent.State {
 		case wire.BlockZero:
 			err = s.storeCopy(engine.Write{Version: extent.Version, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}, isSettled)
-		case wire.BlockCorrupt: // Only protocol version 2 lists lost blocks this way.
-			err = s.noteCorruptSource(t, blockVersion{block: extent.FirstBlock, version: extent.Version}, isSettled)
+		case wire.BlockCorrupt:
+			err = fmt.Errorf("extent from block %d of segment %s is neither data nor zeros", extent.FirstBlock, s.key)
 		case wire.BlockData:
 			err = s.applyDataExtent(t, extent, reply, payloadIndex, isSettled)
 			payloadIndex += int(extent.BlockCount)
@@ -129,7 +129,7 @@ func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.M
 			sourceErr = errors.Join(sourceErr, s.repairReplay(t.pair, reply.Body.State.Watermark, block, offered, data))
 		}
 		if offered.State != wire.BlockData {
-			sourceErr = errors.Join(sourceErr, s.noteCorruptSource(t, stored, isSettled))
+			sourceErr = errors.Join(sourceErr, s.recordCorruptSource(t, stored, isSettled))
 			return false
 		}
 		// Under load, most differences are writes that were in flight.
@@ -160,13 +160,13 @@ func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.M
 
 func (s *segment) storeCopy(write engine.Write, isSettled bool) error {
 	write.Purpose = max(write.Purpose, engine.PurposeRepair)
-	if s.lag.noteRepair(write.Version) {
+	if s.lag.recordRepair(write.Version) {
 		s.updateReport()
 	}
 	if isSettled {
 		testhook.MarkBranch("replica.copied-settled")
-		return s.noteMutation(s.node.engine.WriteSettled(s.key, write))
+		return s.recordMutation(s.node.engine.WriteSettled(s.key, write))
 	}
 	testhook.MarkBranch("replica.copied-unsettled")
-	return s.noteMutation(s.node.engine.Write(s.key, write))
+	return s.recordMutation(s.node.engine.Write(s.key, write))
 }

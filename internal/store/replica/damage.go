@@ -46,8 +46,8 @@ func hasReadError(block engine.Block) bool {
 	return block.IsUnreadable || block.State == engine.BlockUnavailable
 }
 
-// noteCorrupt schedules the repair of a stored version.
-func (s *segment) noteCorrupt(damaged blockVersion) {
+// recordCorrupt schedules the repair of a stored version.
+func (s *segment) recordCorrupt(damaged blockVersion) {
 	if s.corrupt[damaged] {
 		return
 	}
@@ -64,16 +64,16 @@ func (s *segment) noteCorrupt(damaged blockVersion) {
 	s.markChanged(true)
 }
 
-func (s *segment) noteLostWrite(write *engine.Write) {
+func (s *segment) recordLostWrite(write *engine.Write) {
 	for offset := range uint64(write.BlockCount) {
-		s.noteCorrupt(blockVersion{block: write.FirstBlock + offset, version: write.Version})
+		s.recordCorrupt(blockVersion{block: write.FirstBlock + offset, version: write.Version})
 	}
 }
 
 // loadLostVersions makes s.corrupt complete after a restart.
 func (s *segment) loadLostVersions() {
 	for _, lost := range s.node.engine.ListLost(s.key) {
-		s.noteCorrupt(blockVersion{block: lost.Block, version: lost.Version})
+		s.recordCorrupt(blockVersion{block: lost.Block, version: lost.Version})
 	}
 }
 

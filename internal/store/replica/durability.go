@@ -66,8 +66,8 @@ func (n *Node) commitSegments() {
 	}
 }
 
-// noteSegmentMutation makes the next commitSegments cover position.
-func (n *Node) noteSegmentMutation(position engine.Position) {
+// recordSegmentMutation makes the next commitSegments cover position.
+func (n *Node) recordSegmentMutation(position engine.Position) {
 	for {
 		previous := n.segmentPosition.Load()
 		if position <= previous || n.segmentPosition.CompareAndSwap(previous, position) {

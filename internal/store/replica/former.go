@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -65,7 +64,7 @@ func (s *segment) explainPendingSearch() string {
 	if unsearched := s.listUnsearchedFormers(); len(unsearched) > 0 {
 		return fmt.Sprintf("a block is damaged, and the former replica on %s may have it; start or upgrade that node, or stop it and run `store abandon %[1]s`", unsearched[0].Node)
 	}
-	if !s.hasFormerSet() && s.config.Version > 1 && !s.node.hasOutdatedController.Load() {
+	if !s.hasFormerSet() && s.config.Version > 1 {
 		return "a block is damaged, and the controller has not listed the former replicas yet"
 	}
 	return ""
@@ -100,17 +99,13 @@ func (t *transfer) planFormerSearch() {
 }
 
 // fillFormerRequest asks for the next of t.neededVersions.
-func (t *transfer) fillFormerRequest(request *wire.Message) error {
-	if t.pair.peer.link.GetVersion() <= wire.MinProtocolVersion {
-		return errors.New("the protocol version of the former replica is too low")
-	}
+func (t *transfer) fillFormerRequest(request *wire.Message) {
 	request.Flags = wire.FlagLost
 	count := min(len(t.neededVersions), maxPullBlocks)
 	for _, needed := range t.neededVersions[:count] {
 		request.Body.Extents = append(request.Body.Extents, wire.Extent{Version: needed.version, FirstBlock: needed.block, BlockCount: 1})
 	}
 	t.neededVersions = t.neededVersions[count:]
-	return nil
 }
 
 func (t *transfer) handleFormerReply(reply *wire.Message) error {

@@ -8,6 +8,7 @@ import (
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/replica/eligibility"
 	"drainless/internal/store/wire"
 )
 
@@ -40,15 +41,15 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 			"host", h.name, "segment", s.key, "position", request.Position)
 	}
 	if !isUnproven {
-		s.noteOwnerRequest(request, grant)
+		s.recordOwnerRequest(request, grant)
 	}
 	if request.Kind == wire.KindQuery {
 		h.addVote(request, s, wire.StatusOK, s.statePosition).Body = &wire.Body{State: s.getState()}
 		return
 	}
-	if isUnproven || !s.canVote() || !s.verifyForRequest(request, grant) {
+	if decision := s.admitHostRequest(request, grant, !isUnproven); isUnproven || decision != eligibility.Eligible {
 		testhook.MarkBranch("replica.not-voting")
-		h.addReply(request, wire.StatusUnavailable, &wire.Body{Reason: s.explainRefusal(isUnproven)}, 0)
+		h.addReply(request, wire.StatusUnavailable, &wire.Body{Reason: s.explainRefusal(decision, isUnproven)}, 0)
 		return
 	}
 
@@ -82,14 +83,14 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 }
 
 // explainRefusal tells a host why the replica does not vote for its request.
-func (s *segment) explainRefusal(isUnproven bool) string {
+func (s *segment) explainRefusal(decision eligibility.Decision, isUnproven bool) string {
 	switch {
-	case !s.isMember():
+	case decision == eligibility.NotMember:
 		return "the configuration does not name the incarnation of the node's data directory"
-	case s.phase == phaseRebuilding || s.phase == phaseSeeding:
+	case decision == eligibility.Incomplete:
 		return "the replica is rebuilding"
-	case !s.isBootConfirmed():
-		return "restarted, and must first be checked by a controller or by both peers; start a controller or the absent store node, or upgrade a controller of release 1396873"
+	case decision == eligibility.BootUnconfirmed:
+		return "restarted, and must first be checked by a controller or by both peers; start a controller or the absent store node"
 	case !isUnproven:
 		return s.explainVerification()
 	}

@@ -98,9 +98,9 @@ func (l *lagTracker) advanceTo(version vdisk.Version) {
 	l.runs = slices.Delete(l.runs, 0, joinedCount)
 }
 
-// noteRepair records a write that a peer has supplied. It reports whether that is the
+// recordRepair records a write that a peer has supplied. It reports whether that is the
 // first sign of a lag, as when the replica has missed the end of an earlier epoch.
-func (l *lagTracker) noteRepair(version vdisk.Version) bool {
+func (l *lagTracker) recordRepair(version vdisk.Version) bool {
 	if l.isBehind || version.Epoch >= l.complete.Epoch {
 		return false
 	}

@@ -58,10 +58,10 @@ func (s *segment) splitLacking(extent engine.Extent) iter.Seq[engine.Extent] {
 	return splitExtent(extent, func(block uint64) bool { return s.lacksVersion(blockVersion{block, extent.Version}) })
 }
 
-// noteCorruptSource handles a version that the peer has no intact copy of. A
+// recordCorruptSource handles a version that the peer has no intact copy of. A
 // voter may simply lag. A copy replaces a member that may have acknowledged that
 // version, so it must not answer with an older one.
-func (s *segment) noteCorruptSource(t *transfer, damaged blockVersion, isSettled bool) error {
+func (s *segment) recordCorruptSource(t *transfer, damaged blockVersion, isSettled bool) error {
 	if !s.lacksVersion(damaged) {
 		return nil
 	}
@@ -140,8 +140,7 @@ func (s *segment) awaitsMissingBlocks() bool {
 		m.deadline = now + cmp.Or(s.node.config.MissingBlockTimeout, MissingBlockTimeout)
 		s.node.config.Logger.Warn("two voters have no intact copy of some blocks; waiting for the third", "segment", s.key, "example_block", missing.FirstBlock)
 	}
-	// An earlier release's controller would drop the third voter's data after the promotion.
-	if now >= m.deadline && (s.node.hasOutdatedController.Load() || s.hasUnconfirmedVersion()) {
+	if now >= m.deadline && s.hasUnconfirmedVersion() {
 		m.deadline = now + CompareDelay
 	}
 	m.awaitedVoters = s.findUncopiedVoters()
@@ -188,7 +187,7 @@ func (s *segment) storeLost(lost engine.Extent, isSettled bool) error {
 		if err := s.storeCopy(write, isSettled); err != nil {
 			return err
 		}
-		s.noteLostWrite(&write)
+		s.recordLostWrite(&write)
 	}
 	return nil
 }

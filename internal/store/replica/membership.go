@@ -162,7 +162,7 @@ func (s *segment) prepareJoin(config *vdisk.SegmentConfig, index int) (metadata,
 		err = s.discardData()
 	default:
 		// The replica's seal has settled or voided these writes, unless the engine lost that record.
-		err = s.noteMutation(s.node.engine.Void(s.key, s.watermark, vdisk.Version{Epoch: s.state.GetSeal().Epoch}))
+		err = s.recordMutation(s.node.engine.Void(s.key, s.watermark, vdisk.Version{Epoch: s.state.GetSeal().Epoch}))
 	}
 	next := s.metadata
 	next.incarnation, next.joinedVersion = self.Incarnation, self.JoinedVersion
@@ -192,7 +192,7 @@ func (s *segment) discardData() error {
 		}
 	}
 	s.watermark = vdisk.Version{}
-	return s.noteMutation(s.node.engine.DeleteSegment(s.key))
+	return s.recordMutation(s.node.engine.DeleteSegment(s.key))
 }
 
 // saveConfig also restarts the segment's transfers.
@@ -202,6 +202,7 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	}
 	s.resetUnreachableMembers(config)
 	s.config, s.isCopyBlocked, s.missing, s.search.voters = *config, false, missingBlocks{}, nil
+	s.applyMembership()
 	s.hostOutage.slots = 0
 	s.repairRound++
 	s.releaseUndecided()
@@ -276,7 +277,7 @@ func (n *Node) DeleteDisk(disk vdisk.ID) error {
 	if err != nil {
 		return fmt.Errorf("delete disk %s: %w", disk, err)
 	}
-	n.noteSegmentMutation(position)
+	n.recordSegmentMutation(position)
 	n.deletedDisks[disk] = true
 	for index := range uint32(vdisk.MaxSegmentCount) {
 		if s := n.segments[engine.SegmentKey{Disk: disk, Index: index}]; s != nil {

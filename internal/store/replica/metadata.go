@@ -114,11 +114,11 @@ func (s *segment) saveMetadata(next metadata) error {
 		key, obsoleteKey = obsoleteKey, key
 	} else if s.phase == phaseDropped {
 		// The blocks remain if their deletion failed after the drop.
-		if err := s.noteMutation(s.node.engine.DeleteSegment(key)); err != nil {
+		if err := s.recordMutation(s.node.engine.DeleteSegment(key)); err != nil {
 			return err
 		}
 	}
-	if err := s.noteMutation(s.node.engine.SetMetadata(key, wire.Marshal(func(c *wire.Coder) { next.serializeFields(c) }))); err != nil {
+	if err := s.recordMutation(s.node.engine.SetMetadata(key, wire.Marshal(func(c *wire.Coder) { next.serializeFields(c) }))); err != nil {
 		return err
 	}
 	previous := s.metadata
@@ -144,7 +144,7 @@ func (n *Node) deleteObsoleteKey(key engine.SegmentKey) {
 	if err != nil {
 		n.config.Logger.Warn("cannot delete an obsolete replica", "segment", key, "error", err)
 	}
-	n.noteSegmentMutation(position)
+	n.recordSegmentMutation(position)
 }
 
 // loadSegments also finishes the deletions that a crash interrupted.
@@ -171,6 +171,7 @@ func (n *Node) loadSegments() error {
 		if recorder, isSupported := n.config.Recorder.(RecoveryRecorder); isSupported && s.isMember() {
 			recorder.RecordRecovery(s.getHistoryState())
 		}
+		s.applyMembership()
 		s.loadLostVersions()
 		s.lag.markBehind()
 		s.durableReport = s.buildReport()

@@ -98,9 +98,6 @@ type Node struct {
 	// deletionReports wait for the next heartbeat.
 	deletionReports lockedList[*nodepb.SegmentReport]
 
-	// hasOutdatedController is true if the latest admission was by a controller that lists no former replicas.
-	hasOutdatedController atomic.Bool
-
 	// readingBytes is the sum of Connection.readingBytes.
 	readingBytes atomic.Int64
 

@@ -75,7 +75,7 @@ func (p *peer) SetConnected(isConnected bool) {
 	for _, sent := range p.sentProbes {
 		p.queuedProbes = append(p.queuedProbes, sent.pair)
 	}
-	p.noteLinkState(isConnected, now)
+	p.recordLinkState(isConnected, now)
 	p.isConnected, p.requests, p.sentProbes, p.connectDeadline = isConnected, nil, nil, 0
 	p.reportID, p.reported, p.nextReportTime = 0, wire.Position{}, 0
 	p.reportPosition(now)

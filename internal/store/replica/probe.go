@@ -51,7 +51,7 @@ func (p *peer) handleProbeReply(reply *wire.Message) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_ = probed.mergeReply(reply) // A request that still lacks a seal causes the next probe.
-	if probed.isCurrent() && !s.isConfirmed && reply.Status != wire.StatusStaleConfig && !slices.Contains(s.answeredPeers, p.name) {
+	if probed.isCurrent() && !s.eligibility.IsBootConfirmed && reply.Status != wire.StatusStaleConfig && !slices.Contains(s.answeredPeers, p.name) {
 		s.answeredPeers = append(s.answeredPeers, p.name)
 	}
 	return true

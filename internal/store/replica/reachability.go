@@ -26,9 +26,9 @@ type linkOutage struct {
 	isUnreachable, hasChanged bool
 }
 
-// noteLinkState takes the state of the link before p.isConnected changes. A peer becomes unreachable only
+// recordLinkState takes the state of the link before p.isConnected changes. A peer becomes unreachable only
 // by a dial that fails or hangs, so that one which has just restarted is not reported before the next dial.
-func (p *peer) noteLinkState(isConnected bool, now time.Duration) {
+func (p *peer) recordLinkState(isConnected bool, now time.Duration) {
 	if p.outage.eventTime = now; p.isConnected {
 		p.outage.startTime = now
 	}
@@ -127,11 +127,11 @@ type hostOutage struct {
 func (s *segment) applyOutageReport(request *wire.Message) {
 	if request.BlockCount != 0 || request.Epoch == s.hostOutage.epoch {
 		s.hostOutage.epoch = request.Epoch
-		s.noteHostOutage(request.BlockCount)
+		s.recordHostOutage(request.BlockCount)
 	}
 }
 
-func (s *segment) noteHostOutage(slots uint32) {
+func (s *segment) recordHostOutage(slots uint32) {
 	o := &s.hostOutage
 	if slots != 0 {
 		if o.expiryTime = s.node.config.Now() + hostOutageExpiry; !o.isListed {
@@ -164,7 +164,7 @@ func (l *hostOutageList) expireReports(now time.Duration) bool {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			if s.hostOutage.isListed = now < s.hostOutage.expiryTime; !s.hostOutage.isListed {
-				s.noteHostOutage(0)
+				s.recordHostOutage(0)
 			}
 			return !s.hostOutage.isListed
 		})

@@ -120,7 +120,7 @@ func (s *segment) reportCorruptBlocks(firstBlock uint64, blocks []engine.Block) 
 	defer s.mutex.Unlock()
 	for index := range blocks {
 		if blocks[index].State == engine.BlockCorrupt {
-			s.noteCorrupt(blockVersion{block: firstBlock + uint64(index), version: blocks[index].Version})
+			s.recordCorrupt(blockVersion{block: firstBlock + uint64(index), version: blocks[index].Version})
 		}
 	}
 	if reason := s.explainPendingSearch(); reason != "" {

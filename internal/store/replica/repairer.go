@@ -109,7 +109,8 @@ func (r *repairer) scheduleSegment(s *segment, now time.Duration) {
 	}
 	if len(s.pairs) == 0 && s.isMember() {
 		r.createPairs(s)
-		s.needsProbe = s.needsProbe || s.needsCopy() || !s.isBootConfirmed()
+		s.applyBootConfirmation()
+		s.needsProbe = s.needsProbe || s.needsCopy() || !s.eligibility.IsBootConfirmed
 	}
 	for _, p := range s.pairs {
 		if s.needsProbe {

@@ -36,8 +36,6 @@ var (
 
 type silentLink struct{}
 
-func (silentLink) GetVersion() uint32 { return wire.ProtocolVersion }
-
 func (silentLink) Wake()  {}
 func (silentLink) Close() {}
 

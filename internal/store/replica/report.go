@@ -87,7 +87,7 @@ func (s *segment) buildReport() Report {
 	}
 	report.IsUnverified = s.isMember() && !s.isVerified()
 	report.IsOutOfSpace = report.IsUnverified && s.lacksVerificationSpace()
-	if s.owner.isAwaited {
+	if s.isOwnerAwaited {
 		report.AwaitedGrant = s.getUncheckedGrant()
 	}
 	if previous := s.report.LiveBytes; max(previous, report.LiveBytes)-min(previous, report.LiveBytes) < previous/liveBytesDivisor {

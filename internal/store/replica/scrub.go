@@ -58,7 +58,7 @@ func (c *scrubber) tick(now time.Duration) bool {
 		if s := c.node.findSegment(step.Key); s != nil {
 			s.mutex.Lock()
 			for _, corrupt := range step.Corrupt {
-				s.noteCorrupt(blockVersion{block: corrupt.Block, version: corrupt.Version})
+				s.recordCorrupt(blockVersion{block: corrupt.Block, version: corrupt.Version})
 			}
 			s.mutex.Unlock()
 		}

@@ -67,7 +67,7 @@ func (s *segment) applySeals(chain []wire.Seal) error {
 		if isApplied {
 			continue
 		}
-		if err := s.noteMutation(s.node.engine.Void(s.key, seal.Watermark, vdisk.Version{Epoch: seal.Epoch})); err != nil {
+		if err := s.recordMutation(s.node.engine.Void(s.key, seal.Watermark, vdisk.Version{Epoch: seal.Epoch})); err != nil {
 			return err
 		}
 	}
@@ -95,5 +95,5 @@ func (s *segment) discardUndecided(firstEpoch, endEpoch vdisk.Epoch) error {
 	if err := s.saveConfig(&s.config, next); err != nil {
 		return err
 	}
-	return s.noteMutation(s.node.engine.Void(s.key, vdisk.Version{Epoch: firstEpoch}, vdisk.Version{Epoch: endEpoch}))
+	return s.recordMutation(s.node.engine.Void(s.key, vdisk.Version{Epoch: firstEpoch}, vdisk.Version{Epoch: endEpoch}))
 }

@@ -7,6 +7,7 @@ import (
 
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/replica/eligibility"
 	"drainless/internal/store/wire"
 )
 
@@ -22,16 +23,16 @@ type segment struct {
 
 	mutex sync.Mutex
 	metadata
-	config    vdisk.SegmentConfig
-	watermark vdisk.Version
-	isDeleted bool
-	// isConfirmed caches that the witnesses have confirmed this boot.
-	isConfirmed bool
-	// answeredPeers has the peers that have shown, before that, that they have no newer configuration.
+	config      vdisk.SegmentConfig
+	watermark   vdisk.Version
+	isDeleted   bool
+	eligibility eligibility.State
+	// answeredPeers has the peers that have shown, before the boot is confirmed, that they have no newer configuration.
 	answeredPeers []string
-	owner         ownerCheck
-	verification  verification
-	lag           lagTracker
+	// isOwnerAwaited is set by a copy that is refused until the owner has checked this boot.
+	isOwnerAwaited bool
+	verification   verification
+	lag            lagTracker
 	// repairRound rises when the transfers so far stop counting.
 	repairRound uint64
 	// isCopyBlocked is true while a copy lacks sources or space.
@@ -61,11 +62,11 @@ type segment struct {
 	arrivalSequence uint64
 }
 
-// noteMutation takes the results of a mutation of the engine.
-func (s *segment) noteMutation(position engine.Position, err error) error {
+// recordMutation takes the results of a mutation of the engine.
+func (s *segment) recordMutation(position engine.Position, err error) error {
 	if err == nil {
 		s.position = max(s.position, position)
-		s.node.noteSegmentMutation(position)
+		s.node.recordSegmentMutation(position)
 	}
 	return err
 }
@@ -86,18 +87,6 @@ func (s *segment) isMember() bool {
 
 // needsCopy reports whether a member has yet to copy the segment under its configuration.
 func (s *segment) needsCopy() bool { return s.phase != phaseVoting && !s.isCopied }
-
-func (s *segment) isBootConfirmed() bool {
-	if !s.isConfirmed && s.node.witness.isBootConfirmed(&s.config, s.answeredPeers) {
-		s.isConfirmed, s.answeredPeers = true, nil
-	}
-	return s.isConfirmed
-}
-
-// canVote reports whether the replica answers hosts.
-func (s *segment) canVote() bool {
-	return (s.phase == phaseVoting || s.phase == phaseLearning) && s.isMember() && s.isBootConfirmed()
-}
 
 func (s *segment) getState() wire.SegmentState {
 	state := s.state
@@ -153,7 +142,7 @@ func (s *segment) settle(watermark vdisk.Version) error {
 	if !s.watermark.Less(watermark) {
 		return nil
 	}
-	if err := s.noteMutation(s.node.engine.Settle(s.key, watermark)); err != nil {
+	if err := s.recordMutation(s.node.engine.Settle(s.key, watermark)); err != nil {
 		return err
 	}
 	s.watermark = watermark

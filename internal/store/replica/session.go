@@ -58,7 +58,6 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 		return fmt.Errorf("the controller refused this store node: %s", body.Refuse.GetReason())
 	case *nodepb.StoreCommand_Admit:
 		n.witness.applyAdmission(s.incarnation, body.Admit)
-		n.hasOutdatedController.Store(!body.Admit.GetCanListFormerReplicas())
 	case *nodepb.StoreCommand_SearchFormerReplicas:
 		for _, set := range body.SearchFormerReplicas.GetSets() {
 			n.setFormerReplicas(set)

@@ -4,8 +4,10 @@ import (
 	"fmt"
 
 	"drainless/internal/platform/buffer"
+	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/replica/eligibility"
 	"drainless/internal/store/wire"
 )
 
@@ -74,22 +76,23 @@ func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply
 
 // admitPeerRequest merges the peer's state, and reports whether the replica may serve the request.
 func (s *segment) admitPeerRequest(request *wire.Message, requester string) bool {
-	// The merge can make a voter rebuild.
-	if !s.isSource() || s.mergeState(&request.Body.State) != nil || s.phase == phaseRebuilding {
+	s.applyBootConfirmation()
+	purpose := eligibility.Purpose{Action: eligibility.ServeCatchUp}
+	if eligibility.Decide(s.getEligibility(), purpose) != eligibility.Eligible || s.mergeState(&request.Body.State) != nil {
 		return false
 	}
 	// A copy starts with this request, and does not outlast its connection.
-	isCopy := request.Kind == wire.KindPullUnsettled && request.Flags&wire.FlagCatchUp == 0
-	return !isCopy || s.canServeCopy(requester, request.Flags&wire.FlagAllVoters != 0)
-}
-
-// isSource reports whether peers may pull from the replica.
-func (s *segment) isSource() bool {
-	if s.phase == phaseSeeding {
-		index := s.node.findSelf(&s.config)
-		return index >= 0 && s.config.IsSeed(index)
+	if request.Kind == wire.KindPullUnsettled && request.Flags&wire.FlagCatchUp == 0 {
+		purpose = s.getCopyPurpose(requester, request.Flags&wire.FlagAllVoters != 0)
 	}
-	return s.phase == phaseVoting && s.canVote()
+	// The merge can make a voter rebuild, and a witness may have replaced the incarnation.
+	decision := eligibility.Decide(s.getEligibility(), purpose)
+	if decision == eligibility.OwnerAwaited {
+		testhook.MarkBranch("replica.owner-awaited")
+		s.isOwnerAwaited = true
+		s.updateReport()
+	}
+	return decision == eligibility.Eligible
 }
 
 // getHighestUnsettled returns the zero Version if every write is settled.

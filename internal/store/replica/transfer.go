@@ -174,14 +174,14 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 	request := t.pair.newRequest(next.kind, next.firstBlock)
 	switch body := request.Body; {
 	case t.pair.isFormer:
-		err := t.fillFormerRequest(&request)
-		return request, err
+		t.fillFormerRequest(&request)
+		return request, nil
 	case next.kind == wire.KindCompare:
 		body.Limit = s.getHighestUnsettled()
 	case next.kind == wire.KindPullUnsettled:
 		unsettled := slices.DeleteFunc(s.node.engine.ListUnsettled(s.key), func(extent engine.Extent) bool { return extent.Version.Less(next.cursor) })
 		body.Cursor, body.Limit, body.Extents = next.cursor, next.limit, s.describeIntact(unsettled)
-		if !t.pair.isCopy && t.pair.peer.link.GetVersion() > wire.MinProtocolVersion {
+		if !t.pair.isCopy {
 			request.Flags = wire.FlagCatchUp
 		} else if t.pair.needsAllVoters {
 			request.Flags = wire.FlagAllVoters
@@ -246,11 +246,10 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 // addPulls adds a step per chunk. Adjacent chunks have equal digests if one zero
 // range covers them, and share a step.
 func (t *transfer) addPulls(digests []wire.Digest) {
-	canSpanChunks := t.pair.peer.link.GetVersion() > wire.MinProtocolVersion
 	for len(digests) > 0 {
 		first, count := digests[0], uint32(1)
 		next := step{kind: wire.KindPullSettled, firstBlock: getChunkStart(first.Chunk)}
-		for canSpanChunks && int(count) < min(len(digests), vdisk.MaxZeroBlocks/engine.ChunkBlocks) &&
+		for int(count) < min(len(digests), vdisk.MaxZeroBlocks/engine.ChunkBlocks) &&
 			digests[count] == (wire.Digest{Chunk: first.Chunk + count, Value: first.Value}) {
 			count++
 			next.endBlock = getChunkStart(first.Chunk + count)

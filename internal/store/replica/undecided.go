@@ -47,7 +47,7 @@ func (s *segment) retainUndecided(extents []engine.Extent) error {
 		for offset := uint64(0); !extent.IsZero && offset < uint64(extent.BlockCount); offset++ {
 			write, err := s.node.loadBlockWrite(s.key, blockVersion{block: extent.FirstBlock + offset, version: extent.Version})
 			if write.Purpose = engine.PurposeRecovery; write.Data != nil {
-				err = s.noteMutation(s.node.engine.Write(getUndecidedKey(s.key), write))
+				err = s.recordMutation(s.node.engine.Write(getUndecidedKey(s.key), write))
 			}
 			if err != nil {
 				return err

@@ -6,73 +6,47 @@ import (
 	"strings"
 	"time"
 
-	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/replica/eligibility"
 	"drainless/internal/store/wire"
 )
 
-// verification tracks whether a replica has every write that it acknowledged before this
-// boot. Peers and controllers cannot tell, because the positions that they remember lag.
-// An unverified replica serves no host, and only a copy from all voters. It is verified by an exact
-// position, or by a catch-up from two other voters, one of which has each of those writes.
-//
-// A host's position is exact because every position that it stores is from a verified replica.
+// verification is the progress of the catch-up that verifies a replica. Package eligibility has the rules.
 type verification struct {
-	isDone bool
 	// isAwaited is set by the first request of a host.
 	isAwaited bool
-	// checkedIncarnations has the voters that have no write which the replica may have lost.
-	checkedIncarnations []uint64
-	// lostIncarnations has those of them that have lost their data, or whose data an operator has given up.
-	lostIncarnations []uint64
-	refused          refusedVersions
+	refused   refusedVersions
 	// fullUntil is in the future while transfers fail for lack of space.
 	fullUntil time.Duration
 }
 
-// isVerified requires a member. Its first call must precede the end of a copy, as that of buildReport does.
-func (s *segment) isVerified() bool {
-	v := &s.verification
-	if !v.isDone && (s.needsCopy() || len(s.listCheckedVoters(true)) >= vdisk.Quorum || s.node.witness.hasNoEarlierProcess()) {
-		v.isDone, v.refused = true, refusedVersions{}
-		// Every later position then covers what the catch-up has restored.
-		s.statePosition = s.position
-	}
-	return v.isDone || testhook.IsMutated(testhook.DropVerification) || testhook.IsMutated(testhook.DropOwnerPositions)
-}
-
-// listCheckedVoters returns the other voters that are, or are not, in checkedIncarnations.
+// listCheckedVoters returns the other voters that are, or are not, in CheckedPeers.
 func (s *segment) listCheckedVoters(isChecked bool) (nodes []string) {
 	for _, voter := range s.config.Members {
-		if voter.Node != s.node.config.Name && slices.Contains(s.verification.checkedIncarnations, voter.Incarnation) == isChecked {
+		if voter.Node != s.node.config.Name && slices.Contains(s.eligibility.CheckedPeers, voter.Incarnation) == isChecked {
 			nodes = append(nodes, voter.Node)
 		}
 	}
 	return nodes
 }
 
-// isOnlyIntactPeer reports whether the voter other than node and this one is in lostIncarnations.
+// isOnlyIntactPeer reports whether the voter other than node and this one is in LostPeers.
 func (s *segment) isOnlyIntactPeer(node string) bool {
 	return slices.ContainsFunc(s.config.Members[:], func(voter vdisk.Member) bool {
-		return voter.Node != node && voter.Node != s.node.config.Name && slices.Contains(s.verification.lostIncarnations, voter.Incarnation)
+		return voter.Node != node && voter.Node != s.node.config.Name && slices.Contains(s.eligibility.LostPeers, voter.Incarnation)
 	})
 }
 
 func (s *segment) addCheckedIncarnation(incarnation uint64, hasLostData bool) {
-	v := &s.verification
 	if s.isVerified() {
 		return
 	}
-	if hasLostData && !slices.Contains(v.lostIncarnations, incarnation) {
-		if v.lostIncarnations = append(v.lostIncarnations, incarnation); len(v.refused.offers) > 0 {
-			s.markChanged(true)
-		}
+	if hasLostData && !slices.Contains(s.eligibility.LostPeers, incarnation) && len(s.verification.refused.offers) > 0 {
+		s.markChanged(true)
 	}
-	if !slices.Contains(v.checkedIncarnations, incarnation) {
-		v.checkedIncarnations = append(v.checkedIncarnations, incarnation)
-		s.updateReport()
-	}
+	s.applyEvidence(eligibility.PeerCheck{Incarnation: incarnation, HasLostData: hasLostData})
+	s.updateReport()
 }
 
 // addCheckedPeer follows a complete catch-up from a peer, or its answer with wire.FlagDataLost.
@@ -87,23 +61,25 @@ func (s *segment) addCheckedPeer(node string, hasLostData bool) {
 // verifyPosition takes the last position that the disk's writers were acknowledged.
 func (s *segment) verifyPosition(exact wire.Position) {
 	if exact.Incarnation == s.incarnation && s.node.witness.hasPosition(exact) {
-		s.verification.isDone, s.verification.refused = true, refusedVersions{}
+		s.applyEvidence(eligibility.ExactPosition{})
 		s.updateReport()
 	}
 }
 
-// verifyForRequest reports whether the replica may answer a host's request.
-func (s *segment) verifyForRequest(request *wire.Message, grant *vdisk.Grant) bool {
-	if s.isVerified() {
-		return true
-	}
+// admitHostRequest applies the evidence of a host's request, and decides whether the replica answers it.
+func (s *segment) admitHostRequest(request *wire.Message, grant *vdisk.Grant, isPositionProven bool) eligibility.Decision {
+	purpose := eligibility.Purpose{Action: eligibility.Vote}
 	isRegistration := request.Kind == wire.KindRegister
 	if isRegistration && grant.Number < s.state.GetHighestGrant() || !isRegistration && s.isFenced(request) {
-		return true // The answer is a rejection, and a later owner may have later positions.
+		purpose.Action = eligibility.Reject // Its position verifies nothing, since a later owner may have later ones.
+	}
+	s.applyBootConfirmation()
+	if decision := eligibility.Decide(s.getEligibility(), purpose); decision != eligibility.Unverified || !isPositionProven {
+		return decision
 	}
 	s.verifyOwnerPosition(request, grant)
 	s.verification.isAwaited = true
-	return s.isVerified()
+	return eligibility.Decide(s.getEligibility(), purpose)
 }
 
 func (s *segment) verifyOwnerPosition(request *wire.Message, grant *vdisk.Grant) {

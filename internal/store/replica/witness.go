@@ -50,12 +50,8 @@ type witness struct {
 	isNewIncarnation     bool
 	isIncarnationUnsaved bool
 	isAdmitted           bool
-	// requiredVersions has the AdmitStore.OutdatedSegments of the first admission, and is nil before it. That of
-	// release 1396873 does not count, because that release has joint configurations and lists no segment.
-	requiredVersions map[engine.SegmentKey]uint32
-	// canReleaseOwners and canVerifyReplicas are false under a controller of an earlier release.
-	canReleaseOwners  bool
-	canVerifyReplicas bool
+	// requiredVersions has the AdmitStore.OutdatedSegments of the first admission, and is nil before it.
+	requiredVersions  map[engine.SegmentKey]uint32
 	confirmedPeers    map[string]bool
 	isMetadataUnsaved bool
 	nextSaveTime      time.Duration
@@ -74,7 +70,7 @@ type nodeMetadata struct {
 type peerPosition struct {
 	node     string
 	position wire.Position
-	// tag is zero if the peer is of an earlier release.
+	// tag is zero if the position is from metadata before peerTagFormatVersion.
 	tag uint64
 }
 
@@ -196,13 +192,13 @@ func (w *witness) applyAdmission(incarnation uint64, admission *nodepb.AdmitStor
 	case admission.GetIsRolledBack():
 		w.replaceIncarnation("controller")
 	default:
-		if w.requiredVersions == nil && (admission.GetCanVerifyReplicas() || !admission.GetCanReleaseOwners()) {
+		if w.requiredVersions == nil {
 			w.requiredVersions = map[engine.SegmentKey]uint32{}
 			for _, outdated := range admission.GetOutdatedSegments() {
 				w.requiredVersions[engine.SegmentKey{Disk: vdisk.ID(outdated.GetDiskId()), Index: outdated.GetIndex()}] = outdated.GetConfigurationVersion()
 			}
 		}
-		w.isAdmitted, w.canReleaseOwners, w.canVerifyReplicas = true, admission.GetCanReleaseOwners(), admission.GetCanVerifyReplicas()
+		w.isAdmitted = true
 	}
 }
 
@@ -250,15 +246,11 @@ func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig, answeredPeers []s
 	return hasWitness && w.node.config.Now() >= w.bootTime+confirmationGrace
 }
 
-// checkCopyWitnesses reports whether the controller and the requester of a copy have
-// checked this boot, whether the disk's owner must do so too, and whether the replica must be verified.
-func (w *witness) checkCopyWitnesses(requester string) (isChecked, needsOwner, needsVerification bool) {
+// isCheckedForCopy reports whether the controller and the requester of a copy have checked this boot.
+func (w *witness) isCheckedForCopy(requester string) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isNewIncarnation {
-		return true, false, false
-	}
-	return w.isAdmitted && w.confirmedPeers[requester], w.canReleaseOwners, w.canVerifyReplicas
+	return w.isAdmitted && w.confirmedPeers[requester]
 }
 
 // getReport returns the position to report to a peer. Until that peer has

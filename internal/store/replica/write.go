@@ -51,11 +51,11 @@ func (h *handler) storeWrites(run []wire.Message, s *segment) {
 	}
 	for next := 0; next < len(batch.writes); {
 		position, storedCount, err := s.writeToEngine(batch.writes[next:])
-		_ = s.noteMutation(position, nil)
+		_ = s.recordMutation(position, nil)
 		s.node.acceptedWriteCount.Add(uint64(storedCount))
 		for index, request := range batch.requests[next : next+storedCount] {
 			if write := &batch.writes[next+index]; write.IsLost {
-				s.noteLostWrite(write)
+				s.recordLostWrite(write)
 			}
 			s.recordWrite(request, true)
 			s.lag.addWrite(vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence})

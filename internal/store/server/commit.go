@@ -89,6 +89,6 @@ func (d *daemon) runMaintenance(ctx context.Context) {
 // journal/decisions/disk-path.md.
 func (d *daemon) paceMaintenance(stepDuration time.Duration) {
 	if stepDuration >= minPacedStep {
-		time.Sleep(time.Duration(float64(min(maxDelayRatio*stepDuration, maxStepDelay)) * d.engine.GetSlack()))
+		time.Sleep(time.Duration(float64(min(maxDelayRatio*stepDuration, maxStepDelay)) * d.engine.GetHeadroomRatio()))
 	}
 }

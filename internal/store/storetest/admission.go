@@ -59,12 +59,10 @@ func (n *Node) TakeReports() []*nodepb.SegmentReport {
 }
 
 func (n *Node) applyAdmission(isRolledBack bool) {
-	admit := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: !n.cluster.Authority.IsPreviousRelease}
-	admit.CanVerifyReplicas = admit.CanReleaseOwners && !n.cluster.Authority.LacksVerification
-	admit.CanListFormerReplicas = admit.CanVerifyReplicas
+	admit := &nodepb.AdmitStore{IsRolledBack: isRolledBack}
 	for _, d := range n.cluster.Authority.disks {
 		for index, config := range d.Configs {
-			if admit.CanVerifyReplicas && config.Version > max(1, n.GetReport(d.GetKey(index)).ConfigVersion) {
+			if config.Version > max(1, n.GetReport(d.GetKey(index)).ConfigVersion) {
 				admit.OutdatedSegments = append(admit.OutdatedSegments, &nodepb.SegmentVersion{DiskId: uint64(d.ID), Index: config.Index, ConfigurationVersion: config.Version})
 			}
 		}

@@ -17,10 +17,6 @@ const reconcileDelay = 10 * time.Millisecond
 // rejoin its segments, promotes learners and drops the replicas that were replaced.
 // It is the only proposer, so it runs no Paxos. It is not subject to the network's faults, and it tells hosts nothing.
 type Authority struct {
-	// IsPreviousRelease selects the behaviour of a controller without learners, which releases no owner.
-	IsPreviousRelease bool
-	// LacksVerification makes it admit nodes as a controller of release 1396873 does.
-	LacksVerification bool
 	// IsPromotionPaused keeps joint configurations joint.
 	IsPromotionPaused bool
 
@@ -108,15 +104,6 @@ func (a *Authority) AddLearner(d *Disk, segmentIndex, slot int, node *Node) {
 	a.signSuccessor(d, segmentIndex, func(config *vdisk.SegmentConfig) {
 		config.Learner, config.LearnerSlot = node.newMember(config.Version), uint8(slot)
 	})
-}
-
-// MoveSlot is AddLearner, or ReplaceMember if IsPreviousRelease.
-func (a *Authority) MoveSlot(d *Disk, segmentIndex, slot int, node *Node) {
-	if a.IsPreviousRelease {
-		a.ReplaceMember(d, segmentIndex, slot, node)
-	} else {
-		a.AddLearner(d, segmentIndex, slot, node)
-	}
 }
 
 // AbandonLearner ends a move without a change of voters.
@@ -212,7 +199,7 @@ func (a *Authority) updateMembers(d *Disk, segmentIndex int) {
 	}
 	for slot, member := range config.Members {
 		if n := a.cluster.GetNode(member.Node); n.remembered.Incarnation != member.Incarnation && !config.IsJoint() {
-			a.MoveSlot(d, segmentIndex, slot, n)
+			a.AddLearner(d, segmentIndex, slot, n)
 		}
 	}
 }

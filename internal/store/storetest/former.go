@@ -40,7 +40,7 @@ func (a *Authority) searchFormerNodes(d *Disk, segmentIndex int) (isDone bool) {
 	isDone = true
 	for _, member := range config.ListMembers() {
 		n := a.cluster.GetNode(member.Node)
-		if report := n.GetReport(d.GetKey(segmentIndex)); !a.IsPreviousRelease && report.DamagedBlockCount > 0 && report.SearchedFormerSetID != set.Id {
+		if report := n.GetReport(d.GetKey(segmentIndex)); report.DamagedBlockCount > 0 && report.SearchedFormerSetID != set.Id {
 			isDone = false
 			search := &nodepb.SearchFormerReplicas{Sets: []*nodepb.FormerReplicaSet{set}}
 			n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_SearchFormerReplicas{SearchFormerReplicas: search}})

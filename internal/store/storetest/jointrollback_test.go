@@ -15,11 +15,6 @@ import (
 func TestWriteSurvivesASourceThatForgetsItsMove(t *testing.T) {
 	t.Run("without a controller", func(t *testing.T) { checkSourceThatForgetsItsMove(t, newMoveFixture(t), false) })
 	t.Run("with one that dies after the admission", func(t *testing.T) { checkSourceThatForgetsItsMove(t, newMoveFixture(t), true) })
-	t.Run("with such a one of release 1396873", func(t *testing.T) {
-		f := newMoveFixture(t)
-		f.Authority.LacksVerification = true
-		checkSourceThatForgetsItsMove(t, f, true)
-	})
 }
 
 func checkSourceThatForgetsItsMove(t *testing.T, f *fixture, isAdmitted bool) {

@@ -50,8 +50,6 @@ func (l *link) isClosed() bool { return l.isClosedByOwner || l.owner.isDead }
 
 func (l *link) Close() { l.isClosedByOwner = true }
 
-func (l *link) GetVersion() uint32 { return wire.ProtocolVersion }
-
 func (l *link) Wake() {
 	if l.isDrainScheduled {
 		return

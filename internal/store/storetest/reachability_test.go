@@ -1,7 +1,6 @@
 package storetest_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestVotersReportThePeersThatTheyCannotReach(t *testing.T) {
@@ -88,26 +86,6 @@ func TestRebuildPullsNoFasterThanItCommits(t *testing.T) {
 	require.Less(t, f.Nodes[2].Replica.GetCounters().RepairedBlockCount, uint64(blockCount/2))
 	f.Nodes[2].SetCommitStalled(false)
 	f.waitForRebuild()
-}
-
-// A controller of release 58714f6 replaces a voter before its successor has copied.
-func TestWipeDuringARemovalByAnOldControllerStallsNoRead(t *testing.T) {
-	f := newMoveFixture(t)
-	f.Authority.IsPreviousRelease = true
-	o := f.coldStart("a")
-	f.write(o, 0, 1)
-	f.hold(isPull)
-	f.Authority.ReplaceMember(f.disk, 0, 2, f.Nodes[3])
-	f.RunFor(quietPeriod)
-	f.wipeNode(1)
-	f.resumeRepair()
-	read := f.submit(o, newRead(0, 1))
-	var violation error
-	if !f.RunUntil(scriptTimeout, func() bool { return f.finished[read] }) {
-		violation = errors.New("a read waits although two nodes have all the data")
-	}
-	require.Equal(t, []value{1, 1}, []value{f.getStored(0, 0), f.getStored(2, 0)})
-	knownissue.ExpectFailure(t, "wipe-during-old-removal-stalls-disk", violation)
 }
 
 func TestVotersReportThePeerThatTheHostOfAnIdleGuestCannotReach(t *testing.T) {

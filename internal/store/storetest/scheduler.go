@@ -7,7 +7,9 @@
 package storetest
 
 import (
+	"container/heap"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -16,9 +18,8 @@ import (
 type Scheduler struct {
 	Random *rand.Rand
 
-	now time.Duration
-	// events is a binary heap.
-	events     []event
+	now        time.Duration
+	events     eventHeap
 	eventCount uint64
 }
 
@@ -29,8 +30,22 @@ type event struct {
 	action func()
 }
 
-func (e *event) isBefore(other *event) bool {
-	return e.time < other.time || (e.time == other.time && e.order < other.order)
+// eventHeap implements heap.Interface.
+type eventHeap []*event
+
+func (h *eventHeap) Len() int       { return len(*h) }
+func (h *eventHeap) Swap(i, j int)  { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *eventHeap) Push(added any) { *h = append(*h, added.(*event)) }
+
+func (h *eventHeap) Less(i, j int) bool {
+	a, b := (*h)[i], (*h)[j]
+	return a.time < b.time || a.time == b.time && a.order < b.order
+}
+
+func (h *eventHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return last
 }
 
 // NewScheduler returns a Scheduler at time zero.
@@ -47,15 +62,7 @@ func (s *Scheduler) GetEventCount() uint64 { return s.eventCount }
 // Schedule runs action after delay.
 func (s *Scheduler) Schedule(delay time.Duration, action func()) {
 	s.eventCount++
-	s.events = append(s.events, event{time: s.now + max(delay, 0), order: s.eventCount, action: action})
-	for child := len(s.events) - 1; child > 0; {
-		parent := (child - 1) / 2
-		if !s.events[child].isBefore(&s.events[parent]) {
-			break
-		}
-		s.events[child], s.events[parent] = s.events[parent], s.events[child]
-		child = parent
-	}
+	heap.Push(&s.events, &event{time: s.now + max(delay, 0), order: s.eventCount, action: action})
 }
 
 // Step runs the next event, and returns false if there is none.
@@ -63,20 +70,7 @@ func (s *Scheduler) Step() bool {
 	if len(s.events) == 0 {
 		return false
 	}
-	next, last := s.events[0], len(s.events)-1
-	s.events[0], s.events[last] = s.events[last], event{}
-	s.events = s.events[:last]
-	for parent := 0; 2*parent+1 < last; {
-		child := 2*parent + 1
-		if child+1 < last && s.events[child+1].isBefore(&s.events[child]) {
-			child++
-		}
-		if !s.events[child].isBefore(&s.events[parent]) {
-			break
-		}
-		s.events[child], s.events[parent] = s.events[parent], s.events[child]
-		parent = child
-	}
+	next := heap.Pop(&s.events).(*event)
 	s.now = next.time
 	next.action()
 	return true

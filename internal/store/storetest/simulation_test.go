@@ -83,7 +83,6 @@ func newSimulation(seed uint64) *simulation {
 			config.Recorder, config.MaxSealCount, config.MissingBlockTimeout = s, maxSealCount, 100*time.Millisecond
 		},
 	})
-	s.Authority.IsPreviousRelease = s.DrawChance(0.2)
 	blockCount := pick(scheduler, 3, 12, 40)
 	s.disk = s.Authority.CreateDisk(uint64(blockCount), uint64(pick(scheduler, blockCount, blockCount, blockCount/2)))
 	s.model, s.snapshots = newModel(blockCount), make([]snapshot, len(s.Nodes))
@@ -100,9 +99,7 @@ func newSimulation(seed uint64) *simulation {
 		s.addAction(s.corruptBlock, 0, 5, 5, 5)
 		s.addAction(s.crashNode, 0, 3)
 		s.addAction(s.failReads, 0, 2)
-		if !s.Authority.IsPreviousRelease {
-			s.addAction(s.replaceMember, 0, 3)
-		}
+		s.addAction(s.replaceMember, 0, 3)
 		return s
 	}
 	for _, fault := range []func(){s.crashNode, s.wipeNode, s.rollBackNode, s.replaceMember, s.abandonMove, s.unmountDirectory, s.fillDisk} {
@@ -326,9 +323,6 @@ func (s *simulation) handOff() {
 // coldStart either kills the guest or leaves it running as a zombie. A zombie
 // stays the model's guest until its successor holds the disk.
 func (s *simulation) coldStart() {
-	if s.hasHiddenRollback && s.Authority.IsPreviousRelease {
-		return
-	}
 	s.coldStartCount++
 	if s.candidate != nil {
 		s.candidate.host.Crash()
@@ -443,7 +437,7 @@ func (s *simulation) rollBackNode() {
 	}
 	s.snapshots[index] = snapshot{}
 	s.hasHiddenRollback = taken.coldStartCount == s.coldStartCount && s.guest != nil
-	if s.Authority.IsPreviousRelease || s.DrawChance(0.3) {
+	if s.DrawChance(0.3) {
 		s.Authority.SetDown(s.hasHiddenRollback)
 	} else {
 		s.Authority.SetIgnoresHeartbeats(s.hasHiddenRollback)
@@ -460,8 +454,8 @@ func (s *simulation) replaceMember() {
 	index, node := s.Random.IntN(len(s.disk.Configs)), pick(s.Scheduler, s.Nodes...)
 	config := &s.disk.Configs[index]
 	isMember := slices.ContainsFunc(config.Members[:], func(member vdisk.Member) bool { return member.Node == node.Name })
-	if !isMember && !config.IsJoint() && (!s.Authority.IsPreviousRelease || s.Authority.IsFullyReplicated() && !s.hasHiddenRollback) {
-		s.Authority.MoveSlot(s.disk, index, s.Random.IntN(vdisk.ReplicaCount), node)
+	if !isMember && !config.IsJoint() {
+		s.Authority.AddLearner(s.disk, index, s.Random.IntN(vdisk.ReplicaCount), node)
 	}
 }
 
@@ -474,7 +468,7 @@ func (s *simulation) abandonMove() {
 // unmountDirectory restarts a node, any number of them at once, on an empty directory.
 // Nothing is promoted meanwhile, since the mount's return would hide it.
 func (s *simulation) unmountDirectory() {
-	if node := pick(s.Scheduler, s.Nodes...); s.unmounted[node] == nil && !s.Authority.IsPreviousRelease {
+	if node := pick(s.Scheduler, s.Nodes...); s.unmounted[node] == nil {
 		s.Authority.IsPromotionPaused = true
 		node.Crash()
 		s.unmounted[node] = node.FileSystem

@@ -25,8 +25,6 @@ type codecLink struct {
 	frame    []byte
 }
 
-func (*codecLink) GetVersion() uint32 { return wire.ProtocolVersion }
-
 func (*codecLink) Wake()  {}
 func (*codecLink) Close() {}
 

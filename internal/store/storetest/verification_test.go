@@ -119,12 +119,12 @@ func TestShortRollbackSurvivesAVoterThatDiesAfterItConnects(t *testing.T) {
 	}
 }
 
-func TestStateFromAnOldControllerVerifiesNothingAfterALostOwner(t *testing.T) {
+func TestInexactStateVerifiesNothingAfterALostOwner(t *testing.T) {
 	f := newFixture(t)
 	earlierState := f.coldStart("c").attachment.ExportState()
 	f.loseLastWrite(false)
 	o := f.attach("b")
-	require.NoError(t, o.attachment.ImportPreviousStates(&nodepb.DiskAssignment{PreviousStoreState: earlierState}))
+	require.NoError(t, o.attachment.ImportPreviousStates(&nodepb.DiskAssignment{MergedStoreState: earlierState}))
 	f.start(o)
 	read := f.submit(o, newRead(0, 1))
 	f.RunFor(scriptTimeout)

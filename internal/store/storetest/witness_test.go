@@ -109,18 +109,6 @@ func TestRestartedSourceServesOnceItsOwnerIsNotMissing(t *testing.T) {
 	}
 }
 
-func TestRebuildUnderAControllerOfThePreviousReleaseWaitsForNoOwner(t *testing.T) {
-	f := newFixture(t)
-	f.Authority.IsPreviousRelease = true
-	o := f.coldStart("a")
-	f.write(o, 0, 1)
-	o.host.Crash()
-	f.restartNode(0)
-	f.wipeNode(2)
-	f.waitForRebuild()
-	require.Equal(t, value(1), f.getStored(2, 0))
-}
-
 // A source that is rolled back to before the joint configuration would accept writes
 // without the learner, which its copy lacks.
 func checkLearnerDetectsARolledBackSource(t testing.TB) {

@@ -59,9 +59,6 @@ func (x *Context) serializeFields(c *Coder) {
 // Encoder encodes the messages of one direction of one connection. The zero
 // value is ready. It is not safe for concurrent use.
 type Encoder struct {
-	// Version is the protocol version of the connection. Zero means ProtocolVersion.
-	Version uint32
-
 	coder    Coder
 	slots    map[*Context]uint32
 	contexts []*Context
@@ -75,9 +72,6 @@ func (e *Encoder) Encode(m *Message) (kind byte, header, data []byte) {
 	c := &e.coder
 	c.bytes = c.bytes[:0]
 	m.codeHeader(c)
-	if m.Status == StatusNoSpace && e.Version == MinProtocolVersion {
-		c.bytes[0] = byte(StatusUnavailable)
-	}
 	sectionsOffset := len(c.bytes)
 	c.bytes = append(c.bytes, 0)
 	var present sections
@@ -143,8 +137,6 @@ func (e *Encoder) encodeBlocks(m *Message) {
 // Decoder decodes the frames of one direction of one connection, in order. The
 // zero value is ready. It is not safe for concurrent use.
 type Decoder struct {
-	// Version is the protocol version of the connection. Zero means ProtocolVersion.
-	Version uint32
 	// BorrowsData makes Message.Data a buffer.Borrow of the payload, which saves a copy.
 	BorrowsData bool
 

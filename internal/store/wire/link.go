@@ -35,8 +35,6 @@ type Endpoint interface {
 type Link interface {
 	// Wake announces that Collect has messages.
 	Wake()
-	// GetVersion returns the protocol version of the latest connection.
-	GetVersion() uint32
 	// Close ends the link. Later calls of the Endpoint are harmless.
 	Close()
 }

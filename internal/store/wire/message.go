@@ -19,7 +19,7 @@ const (
 	ProtocolName    = "drainless-store"
 	ProtocolVersion = 3
 	// MinProtocolVersion is the lowest version that a link negotiates.
-	MinProtocolVersion = 2
+	MinProtocolVersion = 3
 )
 
 // MaxFrameBytes bounds the header and payload of one encoded message.
@@ -29,7 +29,7 @@ const MaxFrameBytes = vdisk.MaxDataBlocks*vdisk.BlockBytes + 512<<10
 type Kind uint8
 
 const (
-	// KindPing probes a link. From version 3 on, the reply to one with an ID repeats its Data,
+	// KindPing probes a link. The reply to one with an ID repeats its Data,
 	// and the reply to one without has a random id of the node's process in Sequence.
 	KindPing Kind = iota + 1
 
@@ -44,7 +44,7 @@ const (
 	KindFence
 	// KindCollect is the first step of recovery. It raises the fence, and the
 	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes. Its BlockCount
-	// is one more than the blocks that a recovery may add to the node, or zero from an earlier release.
+	// is one more than the blocks that a recovery may add to the node.
 	KindCollect
 	// KindRead returns Blocks, and Data if the request has FlagData. A reply with
 	// Body.Reason has corrupt blocks whose data may still be found.
@@ -58,11 +58,11 @@ const (
 	// Position that the peer remembers of the sender.
 	KindWitness
 	// KindCompare exchanges Body.State and returns Body.Digests from FirstBlock on.
-	// From version 3 on, Body.Limit is the highest unsettled version of each side.
+	// Body.Limit is the highest unsettled version of each side.
 	KindCompare
 	// KindPullSettled returns the settled versions that are higher than those in
-	// the request's Body.Extents, from FirstBlock to the end of its chunk. From
-	// version 3 on, BlockCount extends the range over further chunks. The reply to a
+	// the request's Body.Extents, from FirstBlock to the end of its chunk.
+	// BlockCount extends the range over further chunks. The reply to a
 	// pull has Body.Reason if the read of a corrupt block has returned an error.
 	KindPullSettled
 	// KindPullUnsettled returns the unsettled writes from Body.Cursor and
@@ -118,8 +118,7 @@ const (
 	// StatusDenied rejects a request with invalid tokens or bounds, or for a
 	// deleted disk. Body.Reason has the cause.
 	StatusDenied
-	// StatusNoSpace defers a request for which the node has no space. Version 2
-	// transmits it as StatusUnavailable.
+	// StatusNoSpace defers a request for which the node has no space.
 	StatusNoSpace
 
 	statusEnd
@@ -141,14 +140,14 @@ const (
 	// FlagMore marks a repair reply that stopped at a size limit. FirstBlock and
 	// Body.Cursor tell where to continue.
 	FlagMore
-	// FlagZeroExtents asks a collect to list zero ranges in Body.Extents instead of Body.Ranges. It needs version 3.
+	// FlagZeroExtents asks a collect to list zero ranges in Body.Extents instead of Body.Ranges.
 	FlagZeroExtents
 	// FlagLost makes a KindZero of a recovery store a version that reads as
 	// BlockCorrupt until it is overwritten. It makes a KindPullSettled ask a former member
-	// for exactly the versions in Body.Extents, and the reply repeats it. It needs version 3.
+	// for exactly the versions in Body.Extents, and the reply repeats it.
 	FlagLost
 	// FlagCatchUp marks a KindPullUnsettled that is no part of a copy, so a restarted
-	// source need not wait for its witnesses, and the KindFence of a settlement. It needs version 3.
+	// source need not wait for its witnesses, and the KindFence of a settlement.
 	FlagCatchUp
 
 	flagsEnd
