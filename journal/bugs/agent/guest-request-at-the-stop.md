@@ -10,7 +10,7 @@
 
 **Cost.** Two QMP round trips in the pause, while the destination loads the devices, and from 9.0 on three before the save. One optional chunk kind.
 
-**Still open** before 9.0, as `suspend-at-stop-aborts-qemu`. In 7.2.22 only `running`, `debug` and `inmigrate` may become `suspended`. Every stop sets its run state first and then releases the global lock until the vCPUs have stopped, so the main loop can handle the flag before any command arrives. The agent's own `stop` has the same race, and the wait before the save makes the abort certain, which is how the test provokes it. 8.1 and 8.2 abort only after the save, so there the attempt must also fail. No command clears the flag.
+**Not fixable** before 9.0, so hosts [refuse those versions](../../decisions/compatibility.md). In 7.2.22 only `running`, `debug` and `inmigrate` may become `suspended`. Every stop sets its run state first and then releases the global lock until the vCPUs have stopped, so the main loop can handle the flag before any command arrives. The agent's own `stop` has the same race, and the wait before the save makes the abort certain, which is how the test provokes it. 8.1 and 8.2 abort only after the save, so there the attempt must also fail. No command clears the flag.
 
 **Tried: `ICH9-LPC.disable_s3` at boot.** Such a guest moved from 7.2 to 7.2, 10.0 and 11.1 without that option. But Linux then suspends to idle, which QEMU cannot see. The VM showed as `running`, a migration did not wake it, and `vm stop` timed out. Every suspend would break the documented guest states, so this was not kept.
 

@@ -4,6 +4,6 @@
 
 **Cause.** Only the source can read the pages that QEMU has missed, and agents up to 1396873 do not compare them.
 
-**Still open,** as `old-source-misses-tcg-writes`. Such a source sends no hash from which the destination could tell. Upgrading the source's agent in place, before the drain, protects the running guest. `TestRollingUpgradeFromTheRelease` avoids the race by stopping the guest in the first round.
+**Closed** by the refusal of such agents. Such a source sends no hash from which the destination could tell. Upgrading the source's agent in place, before the drain, protects the running guest. `TestRollingUpgradeFromTheRelease` avoids the race by stopping the guest in the first round.
 
 **Test.** `TestUntrackedWriteOfATCGGuestMovesDuringAnUpgrade` changes a page of a running guest without QEMU's knowledge. It requires that page from an upgraded source, and is an expected failure from an old one.
