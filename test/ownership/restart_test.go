@@ -92,6 +92,12 @@ func TestAutomaticRestartNeedsProofThatTheVMHasEnded(t *testing.T) {
 	require.Equal(t, apiv1.VmState_VM_STATE_STOPPED, c.GetVM("db").State)
 }
 
+// startWithNewCertificate starts a host whose removal has revoked its certificate.
+func (c *testCluster) startWithNewCertificate(name string) {
+	require.NoError(c.T, c.ReissueCertificate(c.GetNode(name)))
+	c.startNode(name)
+}
+
 func TestRemovedHostBlocksNoStartAndCanJoinAgain(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	c.requireFailure("host remove host-0", "is connected")
@@ -106,6 +112,11 @@ func TestRemovedHostBlocksNoStartAndCanJoinAgain(t *testing.T) {
 	c.waitForConnection("host-1", true)
 	c.runLine("vm start-lost --host host-0")
 	c.startNode("host-0")
+	c.WaitUntil("the revoked certificate is refused", func() bool { return c.GetStatus().RefusedNodeCount == 1 })
+	require.Contains(t, c.GetStatus().Refusals[0], "was revoked at its removal")
+	require.EqualValues(t, 1, c.GetStatus().HostCount)
+	c.GetNode("host-0").Kill()
+	c.startWithNewCertificate("host-0")
 	c.WaitUntil("the host has joined", func() bool { return c.GetStatus().HostCount == 2 })
 	c.runLine("vm migrate db --to host-0" + longPauseFlag)
 }

@@ -29,7 +29,7 @@ func (c *testCluster) restoreWithoutHolder(afterBackup string) {
 	c.runLine("host confirm-down host-1")
 	c.runLine("host remove host-1")
 	c.runLine("controller backup " + backupPath)
-	c.startNode("host-1")
+	c.startWithNewCertificate("host-1")
 	c.WaitUntil("host-1 has joined", func() bool { return c.GetStatus().ConnectedHostCount == 2 })
 	c.runLine(afterBackup)
 	c.powerOffHost("host-0")

@@ -223,6 +223,7 @@ func (c *testCluster) configureHost(name string, settings ...string) {
 	clustertest.WaitUntil(c.T, name+" is disconnected", func() bool { return !c.GetHost(name).IsConnected })
 	require.NoError(c.T, c.GetNode(name).Restart(c.T.Context(), program))
 	clustertest.WaitUntil(c.T, name+" is connected", func() bool { return c.GetHost(name).IsConnected })
+	c.runCommand(0, "host approve %s", name)
 }
 
 func (c *testCluster) listVMs(state apiv1.VmState) []*apiv1.Vm {

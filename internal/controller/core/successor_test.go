@@ -251,6 +251,7 @@ func TestHostIsNotRemovedBeforeItsPatchIsAcknowledged(t *testing.T) {
 	c.Sleep(time.Minute)
 	require.Contains(t, c.GetHost("host-1").UnsafeReason, "needs store node store-1")
 	c.AcknowledgePatch("host-0")
+	c.UncordonHosts("host-0")
 	c.RemoveHost("host-0")
 	c.WaitUntil("host-1 is safe", func() bool { return c.GetHost("host-1").IsSafeToReboot })
 }

@@ -64,13 +64,20 @@ func (c *Cluster) CreateGroupVM(name, host, group string) *apiv1.Vm {
 	return MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: host, Wait: true})
 }
 
-// ReconnectHosts makes the hosts report their changed domains and labels.
+// ReconnectHosts makes the hosts report their changed capacities, domains and labels, and approves them.
 func (c *Cluster) ReconnectHosts() {
 	for _, h := range c.Hosts {
 		h.Kill()
 		h.Start()
 	}
 	c.Sleep(2 * ReconnectDelay)
+	c.ApproveHosts(c.ListHostNames(len(c.Hosts))...)
+}
+
+// ApproveHosts runs `host approve`.
+func (c *Cluster) ApproveHosts(names ...string) {
+	c.T.Helper()
+	MustCall(c, AsQuery((*core.Core).ApproveHosts), &apiv1.ApproveHostsRequest{Names: names})
 }
 
 // NewQuickPolicy returns a policy whose hosts return to service without a patch.

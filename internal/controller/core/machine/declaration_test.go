@@ -13,10 +13,6 @@ import (
 	"drainless/internal/testing/simhost"
 )
 
-func approveHost(c *coretest.Cluster, name string) {
-	coretest.MustCall(c, coretest.AsQuery((*core.Core).ApproveHosts), &apiv1.ApproveHostsRequest{Names: []string{name}})
-}
-
 func TestDeclaredCapacityOfANewHostAttractsNoVM(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 2, 3)
 	c.CreateVM("vm", "host-0")
@@ -25,7 +21,7 @@ func TestDeclaredCapacityOfANewHostAttractsNoVM(t *testing.T) {
 	c.Sleep(time.Second)
 	c.WaitForDrain(c.DrainHosts(1, "host-0"))
 	require.Equal(t, "host-1", c.GetVM("vm").Host)
-	approveHost(c, added.Name)
+	c.ApproveHosts(added.Name)
 	require.Equal(t, added.Name, c.CreateVM("other", "").Host)
 }
 
@@ -47,7 +43,7 @@ func TestChangedDeclarationCordonsAHostUntilItsApproval(t *testing.T) {
 				coretest.RequireRefusal(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: coretest.NewSpec("vm"), Host: "host-0"}, codes.FailedPrecondition, "cordoned")
 				coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "`host approve host-0`")
 			}
-			approveHost(c, "host-0")
+			c.ApproveHosts("host-0")
 			c.RestartController(0)
 			c.Sleep(time.Second)
 			require.Zero(t, c.Term.Core.GetClusterStatus().CordonedHostCount)
