@@ -313,6 +313,7 @@ type ClusterStatus struct {
 	CrashedVmCount      uint32 `protobuf:"varint,40,opt,name=crashed_vm_count,json=crashedVmCount,proto3" json:"crashed_vm_count,omitempty"`
 	StalledVmCount      uint32 `protobuf:"varint,41,opt,name=stalled_vm_count,json=stalledVmCount,proto3" json:"stalled_vm_count,omitempty"`
 	DisconnectedVmCount uint32 `protobuf:"varint,80,opt,name=disconnected_vm_count,json=disconnectedVmCount,proto3" json:"disconnected_vm_count,omitempty"`
+	UnreachableVmCount  uint32 `protobuf:"varint,120,opt,name=unreachable_vm_count,json=unreachableVmCount,proto3" json:"unreachable_vm_count,omitempty"`
 	OpenMigrationCount  uint32 `protobuf:"varint,14,opt,name=open_migration_count,json=openMigrationCount,proto3" json:"open_migration_count,omitempty"`
 	SegmentCount        uint32 `protobuf:"varint,15,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	// Segments that lack three complete, responsive replicas in three failure domains.
@@ -478,6 +479,13 @@ func (x *ClusterStatus) GetStalledVmCount() uint32 {
 func (x *ClusterStatus) GetDisconnectedVmCount() uint32 {
 	if x != nil {
 		return x.DisconnectedVmCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUnreachableVmCount() uint32 {
+	if x != nil {
+		return x.UnreachableVmCount
 	}
 	return 0
 }
@@ -919,7 +927,8 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
 	"\ais_self\x18\x04 \x01(\bR\x06isSelf\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xf1\t\n" +
+	"\x17GetClusterStatusRequest\"\xa3\n" +
+	"\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12@\n" +
@@ -941,6 +950,7 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\x10crashed_vm_count\x18( \x01(\rR\x0ecrashedVmCount\x12(\n" +
 	"\x10stalled_vm_count\x18) \x01(\rR\x0estalledVmCount\x122\n" +
 	"\x15disconnected_vm_count\x18P \x01(\rR\x13disconnectedVmCount\x120\n" +
+	"\x14unreachable_vm_count\x18x \x01(\rR\x12unreachableVmCount\x120\n" +
 	"\x14open_migration_count\x18\x0e \x01(\rR\x12openMigrationCount\x12#\n" +
 	"\rsegment_count\x18\x0f \x01(\rR\fsegmentCount\x124\n" +
 	"\x16degraded_segment_count\x18\x10 \x01(\rR\x14degradedSegmentCount\x122\n" +

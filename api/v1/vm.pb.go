@@ -28,7 +28,7 @@ type VmState int32
 const (
 	VmState_VM_STATE_UNSPECIFIED VmState = 0
 	VmState_VM_STATE_STARTING    VmState = 1
-	// Also during a migration, and while its host is unreachable.
+	// Also during a migration.
 	VmState_VM_STATE_RUNNING VmState = 2
 	// Its migration is in doubt or unresolvable.
 	VmState_VM_STATE_PAUSED   VmState = 3
@@ -48,6 +48,8 @@ const (
 	VmState_VM_STATE_UNKNOWN VmState = 10
 	// Replaces VM_STATE_RUNNING while the host reports that a NIC does not reach its network. Such a VM can be migrated.
 	VmState_VM_STATE_DISCONNECTED VmState = 11
+	// Replaces VM_STATE_RUNNING once its host has been disconnected for 3 s. The guest may still run. If the agent is down, its disk requests wait.
+	VmState_VM_STATE_UNREACHABLE VmState = 12
 )
 
 // Enum value maps for VmState.
@@ -65,6 +67,7 @@ var (
 		9:  "VM_STATE_STALLED",
 		10: "VM_STATE_UNKNOWN",
 		11: "VM_STATE_DISCONNECTED",
+		12: "VM_STATE_UNREACHABLE",
 	}
 	VmState_value = map[string]int32{
 		"VM_STATE_UNSPECIFIED":  0,
@@ -79,6 +82,7 @@ var (
 		"VM_STATE_STALLED":      9,
 		"VM_STATE_UNKNOWN":      10,
 		"VM_STATE_DISCONNECTED": 11,
+		"VM_STATE_UNREACHABLE":  12,
 	}
 )
 
@@ -1144,7 +1148,7 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12%\n" +
 	"\x0econsole_offset\x18\x04 \x01(\x04R\rconsoleOffset\x12#\n" +
-	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput*\x9a\x02\n" +
+	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput*\xb4\x02\n" +
 	"\aVmState\x12\x18\n" +
 	"\x14VM_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VM_STATE_STARTING\x10\x01\x12\x14\n" +
@@ -1158,7 +1162,8 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x10VM_STATE_STALLED\x10\t\x12\x14\n" +
 	"\x10VM_STATE_UNKNOWN\x10\n" +
 	"\x12\x19\n" +
-	"\x15VM_STATE_DISCONNECTED\x10\vB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x15VM_STATE_DISCONNECTED\x10\v\x12\x18\n" +
+	"\x14VM_STATE_UNREACHABLE\x10\fB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_vm_proto_rawDescOnce sync.Once

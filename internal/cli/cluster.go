@@ -124,7 +124,11 @@ func addClusterFields(fields *table, status *apiv1.ClusterStatus) {
 	fields.addField("Hosts", fmt.Sprintf("%d of %d connected, %d cordoned", status.ConnectedHostCount, status.HostCount, status.CordonedHostCount))
 	fields.addField("Store nodes", fmt.Sprintf("%d of %d connected", status.ConnectedStoreCount, status.StoreCount))
 	fields.addField("Disks", fmt.Sprintf("%d, with %d of %d segments degraded", status.DiskCount, status.DegradedSegmentCount, status.SegmentCount))
-	fields.addField("VMs", fmt.Sprintf("%d of %d running, %d paused, %d lost", status.RunningVmCount, status.VmCount, status.PausedVmCount, status.LostVmCount))
+	vms := fmt.Sprintf("%d of %d running, %d paused, %d lost", status.RunningVmCount, status.VmCount, status.PausedVmCount, status.LostVmCount)
+	if status.UnreachableVmCount > 0 {
+		vms += fmt.Sprintf(", %d unreachable", status.UnreachableVmCount)
+	}
+	fields.addField("VMs", vms)
 	for _, feature := range status.Features {
 		if !feature.IsEnabled {
 			fields.addField("Upgrade", fmt.Sprintf("%s waits for %d nodes, such as %s", feature.Name, feature.BlockingNodeCount, strings.Join(feature.BlockingNodes, ", ")))

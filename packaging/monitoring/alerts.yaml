@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "The disk requests of {{ $value }} VMs wait for the store."
           runbook: operations.md#a-crashed-or-stalled-vm
+      - alert: DrainlessVMUnreachable
+        expr: max(drainless_vms{state="unreachable"}) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "The hosts of {{ $value }} VMs are disconnected. If an agent is down, the disks of its guests wait."
+          runbook: operations.md#a-dead-host
       - alert: DrainlessVMDisconnected
         expr: max(drainless_vms{state="disconnected"}) > 0
         for: 30s

@@ -152,7 +152,7 @@ type Core struct {
 type counts struct {
 	connectedHosts, cordonedHosts, confirmedDownHosts int
 	occupiedSlots                                     int
-	vmsByState                                        [apiv1.VmState_VM_STATE_DISCONNECTED + 1]int
+	vmsByState                                        [apiv1.VmState_VM_STATE_UNREACHABLE + 1]int
 }
 
 // Settle reconciles everything that the inputs since the last call have changed.

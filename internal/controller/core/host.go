@@ -176,6 +176,7 @@ func (c *Core) DisconnectHost(name string) {
 	h.session, h.controller, h.reports, h.calls = 0, "", nil, nil
 	h.releaseMark, h.isReleaseMarkPending = nil, false
 	h.disconnectTime = c.clock.Now()
+	c.watchReachability(h)
 	c.counts.connectedHosts--
 	c.networks.RemoveHost(name)
 	c.queueHostAndVMs(h)

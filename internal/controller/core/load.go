@@ -104,6 +104,7 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 func (c *Core) Start(now time.Time) {
 	c.clock.Restart(now)
 	c.startTime = now
+	c.watchReachability(c.hostsByName.Values()...)
 	c.grants.Start()
 	c.indexHostless()
 	for _, a := range c.residentAttempts.Values() {

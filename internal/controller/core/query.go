@@ -138,6 +138,7 @@ func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 		StalledVmCount: uint32(counts.vmsByState[apiv1.VmState_VM_STATE_STALLED]),
 
 		DisconnectedVmCount: uint32(counts.vmsByState[apiv1.VmState_VM_STATE_DISCONNECTED]),
+		UnreachableVmCount:  uint32(counts.vmsByState[apiv1.VmState_VM_STATE_UNREACHABLE]),
 
 		OpenMigrationCount: uint32(c.openAttempts.Len()),
 	}

@@ -193,6 +193,9 @@ func (c *Core) updateIndexes(v *vm) {
 	if v.shownState == apiv1.VmState_VM_STATE_LOST && (v.grants.IsStale() || v.grants.NeedsManualStart() || v.grants.FindUnrecordedHolder() != "") {
 		v.shownState = apiv1.VmState_VM_STATE_UNKNOWN
 	}
+	if v.shownState == apiv1.VmState_VM_STATE_RUNNING && c.isOnUnreachableHost(v) {
+		v.shownState = apiv1.VmState_VM_STATE_UNREACHABLE
+	}
 	c.counts.vmsByState[v.shownState]++
 
 	expected := make([]*host, 0, 4)

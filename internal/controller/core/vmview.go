@@ -29,7 +29,7 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 		}
 	}
 	if h := c.getShownHost(v); h != nil && !h.isConnected() {
-		return h.Name + " is disconnected and might run the VM", describeReturnOrConfirmation(h.Name)
+		return h.Name + " is disconnected and might run the VM", "if its agent is down, start it, because the disks wait for it; otherwise " + describeReturnOrConfirmation(h.Name)
 	}
 	if v.wait.Reason != lifecycle.NotWaiting && v.Start.GetTarget() != nil {
 		for _, name := range v.Start.RequiredHosts {

@@ -62,7 +62,9 @@ func writeInventory(gauges telemetry.GaugeWriter, status *apiv1.ClusterStatus) {
 	writeStates(gauges, "vms", "VMs. A paused one has a handoff that is in doubt or unresolvable.",
 		stateCount{"running", status.RunningVmCount}, stateCount{"paused", status.PausedVmCount}, stateCount{"lost", status.LostVmCount},
 		stateCount{"crashed", status.CrashedVmCount}, stateCount{"stalled", status.StalledVmCount}, stateCount{"disconnected", status.DisconnectedVmCount},
-		stateCount{"other", status.VmCount - status.RunningVmCount - status.PausedVmCount - status.LostVmCount - status.CrashedVmCount - status.StalledVmCount - status.DisconnectedVmCount})
+		stateCount{"unreachable", status.UnreachableVmCount},
+		stateCount{"other", status.VmCount - status.RunningVmCount - status.PausedVmCount - status.LostVmCount - status.CrashedVmCount - status.StalledVmCount -
+			status.DisconnectedVmCount - status.UnreachableVmCount})
 	gauges.Write("open_migrations", "Attempts that are not final.", float64(status.OpenMigrationCount))
 	gauges.Write("segments", "Segments of all disks.", float64(status.SegmentCount))
 	gauges.Write("degraded_segments", "Segments that lack three complete, responsive replicas in three failure domains.", float64(status.DegradedSegmentCount))

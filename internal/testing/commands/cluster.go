@@ -171,6 +171,7 @@ func stopVMs(ctx context.Context, directory string) error {
 	vms, err := client.ListAllVms(ctx, &apiv1.ListVmsRequest{States: []apiv1.VmState{
 		apiv1.VmState_VM_STATE_STARTING, apiv1.VmState_VM_STATE_RUNNING,
 		apiv1.VmState_VM_STATE_SUSPENDED, apiv1.VmState_VM_STATE_CRASHED, apiv1.VmState_VM_STATE_STALLED, apiv1.VmState_VM_STATE_DISCONNECTED,
+		apiv1.VmState_VM_STATE_UNREACHABLE,
 	}})
 	if err != nil {
 		return err

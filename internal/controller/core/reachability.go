@@ -1,0 +1,19 @@
+package core
+
+// watchReachability updates the VMs of hosts, which are disconnected as of now, once those count as unreachable.
+func (c *Core) watchReachability(hosts ...*host) {
+	c.clock.Schedule(c.clock.Now().Add(unreachableDelay), func() {
+		for _, h := range hosts {
+			if c.isUnreachable(h) {
+				for _, v := range h.vms {
+					c.vmQueue.Push(v)
+				}
+			}
+		}
+	})
+}
+
+func (c *Core) isOnUnreachableHost(v *vm) bool {
+	h := c.getShownHost(v)
+	return h != nil && !c.startTime.IsZero() && c.isUnreachable(h)
+}
