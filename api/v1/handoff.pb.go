@@ -489,9 +489,13 @@ type AttemptMetrics struct {
 	// The source has begun a DiskImpact.
 	IsDiskImpactMeasured bool `protobuf:"varint,40,opt,name=is_disk_impact_measured,json=isDiskImpactMeasured,proto3" json:"is_disk_impact_measured,omitempty"`
 	// The first part of stop_ns, in which a VMM that pauses by itself had not said so yet.
-	SelfStopNs    int64 `protobuf:"varint,41,opt,name=self_stop_ns,json=selfStopNs,proto3" json:"self_stop_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SelfStopNs int64 `protobuf:"varint,41,opt,name=self_stop_ns,json=selfStopNs,proto3" json:"self_stop_ns,omitempty"`
+	// The total time for which throttling has stopped the vCPUs.
+	ThrottledNs int64 `protobuf:"varint,42,opt,name=throttled_ns,json=throttledNs,proto3" json:"throttled_ns,omitempty"`
+	// On the source host.
+	BystanderImpact *BystanderImpact `protobuf:"bytes,43,opt,name=bystander_impact,json=bystanderImpact,proto3" json:"bystander_impact,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AttemptMetrics) Reset() {
@@ -650,6 +654,20 @@ func (x *AttemptMetrics) GetSelfStopNs() int64 {
 	return 0
 }
 
+func (x *AttemptMetrics) GetThrottledNs() int64 {
+	if x != nil {
+		return x.ThrottledNs
+	}
+	return 0
+}
+
+func (x *AttemptMetrics) GetBystanderImpact() *BystanderImpact {
+	if x != nil {
+		return x.BystanderImpact
+	}
+	return nil
+}
+
 // DiskImpact covers a VM's reads and writes on both hosts, from the start of an attempt
 // until 2 s after its pause, or until the carried requests have completed if that is later, for at most 10 s.
 type DiskImpact struct {
@@ -662,8 +680,12 @@ type DiskImpact struct {
 	RequestCount uint64 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// Requests that took over 200 ms.
 	SlowRequestCount uint64 `protobuf:"varint,5,opt,name=slow_request_count,json=slowRequestCount,proto3" json:"slow_request_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent if the source has release e5a5bb6.
+	Baseline *DiskBaseline `protobuf:"bytes,6,opt,name=baseline,proto3" json:"baseline,omitempty"`
+	// On the host where the VM runs after the attempt, without what AttemptMetrics has.
+	BystanderImpact *BystanderImpact `protobuf:"bytes,7,opt,name=bystander_impact,json=bystanderImpact,proto3" json:"bystander_impact,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DiskImpact) Reset() {
@@ -731,6 +753,135 @@ func (x *DiskImpact) GetSlowRequestCount() uint64 {
 	return 0
 }
 
+func (x *DiskImpact) GetBaseline() *DiskBaseline {
+	if x != nil {
+		return x.Baseline
+	}
+	return nil
+}
+
+func (x *DiskImpact) GetBystanderImpact() *BystanderImpact {
+	if x != nil {
+		return x.BystanderImpact
+	}
+	return nil
+}
+
+// DiskBaseline describes a VM's reads and writes in up to 10 s in which its host had no migration.
+type DiskBaseline struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StallNs          int64                  `protobuf:"varint,1,opt,name=stall_ns,json=stallNs,proto3" json:"stall_ns,omitempty"`
+	RequestCount     uint64                 `protobuf:"varint,2,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	SlowRequestCount uint64                 `protobuf:"varint,3,opt,name=slow_request_count,json=slowRequestCount,proto3" json:"slow_request_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DiskBaseline) Reset() {
+	*x = DiskBaseline{}
+	mi := &file_api_v1_handoff_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskBaseline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskBaseline) ProtoMessage() {}
+
+func (x *DiskBaseline) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_handoff_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskBaseline.ProtoReflect.Descriptor instead.
+func (*DiskBaseline) Descriptor() ([]byte, []int) {
+	return file_api_v1_handoff_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DiskBaseline) GetStallNs() int64 {
+	if x != nil {
+		return x.StallNs
+	}
+	return 0
+}
+
+func (x *DiskBaseline) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *DiskBaseline) GetSlowRequestCount() uint64 {
+	if x != nil {
+		return x.SlowRequestCount
+	}
+	return 0
+}
+
+// BystanderImpact covers the VMs of a host that are not migrating. Each request belongs to one attempt.
+type BystanderImpact struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Requests over 200 ms that their VMs' baselines do not explain.
+	DelayedRequestCount uint64 `protobuf:"varint,1,opt,name=delayed_request_count,json=delayedRequestCount,proto3" json:"delayed_request_count,omitempty"`
+	MaxLatencyNs        int64  `protobuf:"varint,2,opt,name=max_latency_ns,json=maxLatencyNs,proto3" json:"max_latency_ns,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *BystanderImpact) Reset() {
+	*x = BystanderImpact{}
+	mi := &file_api_v1_handoff_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BystanderImpact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BystanderImpact) ProtoMessage() {}
+
+func (x *BystanderImpact) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_handoff_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BystanderImpact.ProtoReflect.Descriptor instead.
+func (*BystanderImpact) Descriptor() ([]byte, []int) {
+	return file_api_v1_handoff_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BystanderImpact) GetDelayedRequestCount() uint64 {
+	if x != nil {
+		return x.DelayedRequestCount
+	}
+	return 0
+}
+
+func (x *BystanderImpact) GetMaxLatencyNs() int64 {
+	if x != nil {
+		return x.MaxLatencyNs
+	}
+	return 0
+}
+
 var File_api_v1_handoff_proto protoreflect.FileDescriptor
 
 const file_api_v1_handoff_proto_rawDesc = "" +
@@ -756,7 +907,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\x12<\n" +
 	"\ffailure_side\x18\n" +
 	" \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\x120\n" +
-	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xe0\x05\n" +
+	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xcd\x06\n" +
 	"\x0eAttemptMetrics\x12\"\n" +
 	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
 	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
@@ -779,7 +930,9 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\rnetwork_state\x18P \x01(\x0e2\x1a.drainless.v1.NetworkStateR\fnetworkState\x125\n" +
 	"\x17is_disk_impact_measured\x18( \x01(\bR\x14isDiskImpactMeasured\x12 \n" +
 	"\fself_stop_ns\x18) \x01(\x03R\n" +
-	"selfStopNs\"\xbf\x01\n" +
+	"selfStopNs\x12!\n" +
+	"\fthrottled_ns\x18* \x01(\x03R\vthrottledNs\x12H\n" +
+	"\x10bystander_impact\x18+ \x01(\v2\x1d.drainless.v1.BystanderImpactR\x0fbystanderImpact\"\xc1\x02\n" +
 	"\n" +
 	"DiskImpact\x12\x1d\n" +
 	"\n" +
@@ -787,7 +940,16 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\bstall_ns\x18\x02 \x01(\x03R\astallNs\x12$\n" +
 	"\x0emax_latency_ns\x18\x03 \x01(\x03R\fmaxLatencyNs\x12#\n" +
 	"\rrequest_count\x18\x04 \x01(\x04R\frequestCount\x12,\n" +
-	"\x12slow_request_count\x18\x05 \x01(\x04R\x10slowRequestCount*_\n" +
+	"\x12slow_request_count\x18\x05 \x01(\x04R\x10slowRequestCount\x126\n" +
+	"\bbaseline\x18\x06 \x01(\v2\x1a.drainless.v1.DiskBaselineR\bbaseline\x12H\n" +
+	"\x10bystander_impact\x18\a \x01(\v2\x1d.drainless.v1.BystanderImpactR\x0fbystanderImpact\"|\n" +
+	"\fDiskBaseline\x12\x19\n" +
+	"\bstall_ns\x18\x01 \x01(\x03R\astallNs\x12#\n" +
+	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12,\n" +
+	"\x12slow_request_count\x18\x03 \x01(\x04R\x10slowRequestCount\"k\n" +
+	"\x0fBystanderImpact\x122\n" +
+	"\x15delayed_request_count\x18\x01 \x01(\x04R\x13delayedRequestCount\x12$\n" +
+	"\x0emax_latency_ns\x18\x02 \x01(\x03R\fmaxLatencyNs*_\n" +
 	"\vHandoffMode\x12\x1c\n" +
 	"\x18HANDOFF_MODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16HANDOFF_MODE_DRAINLESS\x10\x01\x12\x16\n" +
@@ -825,29 +987,34 @@ func file_api_v1_handoff_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_handoff_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_v1_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_v1_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_v1_handoff_proto_goTypes = []any{
-	(HandoffMode)(0),       // 0: drainless.v1.HandoffMode
-	(HandoffPhase)(0),      // 1: drainless.v1.HandoffPhase
-	(AttemptOutcome)(0),    // 2: drainless.v1.AttemptOutcome
-	(FailureSide)(0),       // 3: drainless.v1.FailureSide
-	(*HandoffOptions)(nil), // 4: drainless.v1.HandoffOptions
-	(*AttemptResult)(nil),  // 5: drainless.v1.AttemptResult
-	(*AttemptMetrics)(nil), // 6: drainless.v1.AttemptMetrics
-	(*DiskImpact)(nil),     // 7: drainless.v1.DiskImpact
-	(NetworkState)(0),      // 8: drainless.v1.NetworkState
+	(HandoffMode)(0),        // 0: drainless.v1.HandoffMode
+	(HandoffPhase)(0),       // 1: drainless.v1.HandoffPhase
+	(AttemptOutcome)(0),     // 2: drainless.v1.AttemptOutcome
+	(FailureSide)(0),        // 3: drainless.v1.FailureSide
+	(*HandoffOptions)(nil),  // 4: drainless.v1.HandoffOptions
+	(*AttemptResult)(nil),   // 5: drainless.v1.AttemptResult
+	(*AttemptMetrics)(nil),  // 6: drainless.v1.AttemptMetrics
+	(*DiskImpact)(nil),      // 7: drainless.v1.DiskImpact
+	(*DiskBaseline)(nil),    // 8: drainless.v1.DiskBaseline
+	(*BystanderImpact)(nil), // 9: drainless.v1.BystanderImpact
+	(NetworkState)(0),       // 10: drainless.v1.NetworkState
 }
 var file_api_v1_handoff_proto_depIdxs = []int32{
-	0, // 0: drainless.v1.HandoffOptions.mode:type_name -> drainless.v1.HandoffMode
-	2, // 1: drainless.v1.AttemptResult.outcome:type_name -> drainless.v1.AttemptOutcome
-	6, // 2: drainless.v1.AttemptResult.metrics:type_name -> drainless.v1.AttemptMetrics
-	3, // 3: drainless.v1.AttemptResult.failure_side:type_name -> drainless.v1.FailureSide
-	8, // 4: drainless.v1.AttemptMetrics.network_state:type_name -> drainless.v1.NetworkState
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: drainless.v1.HandoffOptions.mode:type_name -> drainless.v1.HandoffMode
+	2,  // 1: drainless.v1.AttemptResult.outcome:type_name -> drainless.v1.AttemptOutcome
+	6,  // 2: drainless.v1.AttemptResult.metrics:type_name -> drainless.v1.AttemptMetrics
+	3,  // 3: drainless.v1.AttemptResult.failure_side:type_name -> drainless.v1.FailureSide
+	10, // 4: drainless.v1.AttemptMetrics.network_state:type_name -> drainless.v1.NetworkState
+	9,  // 5: drainless.v1.AttemptMetrics.bystander_impact:type_name -> drainless.v1.BystanderImpact
+	8,  // 6: drainless.v1.DiskImpact.baseline:type_name -> drainless.v1.DiskBaseline
+	9,  // 7: drainless.v1.DiskImpact.bystander_impact:type_name -> drainless.v1.BystanderImpact
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_handoff_proto_init() }
@@ -862,7 +1029,7 @@ func file_api_v1_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_handoff_proto_rawDesc), len(file_api_v1_handoff_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -716,6 +716,7 @@ type WavePolicy struct {
 	// The wave halts when more hosts than this have failed (2% of its hosts, rounded up).
 	FailureBudget *uint32 `protobuf:"varint,10,opt,name=failure_budget,json=failureBudget,proto3,oneof" json:"failure_budget,omitempty"`
 	// The wave halts when more pauses than this (10) were in doubt or exceeded pause_limit_ns (100 ms).
+	// An attempt that dropped frames, or throttled its guest by more than throttle_limit, counts as one.
 	PauseBudget  *uint32 `protobuf:"varint,11,opt,name=pause_budget,json=pauseBudget,proto3,oneof" json:"pause_budget,omitempty"`
 	PauseLimitNs int64   `protobuf:"varint,12,opt,name=pause_limit_ns,json=pauseLimitNs,proto3" json:"pause_limit_ns,omitempty"`
 	// A patch is complete when the host has a new boot id, unless skips_reboot is
@@ -735,11 +736,14 @@ type WavePolicy struct {
 	// The hosts of the first stage (1% of the wave, and at least one). Each later
 	// stage has four hosts for each that the rollout has proven.
 	FirstStageHostCount uint32 `protobuf:"varint,19,opt,name=first_stage_host_count,json=firstStageHostCount,proto3" json:"first_stage_host_count,omitempty"`
-	// The wave halts when more attempts than this (no limit) have a DiskImpact.stall_ns above io_stall_limit_ns (200 ms).
+	// The wave halts when more attempts than this (no limit) have stalled a disk, or delayed a request,
+	// beyond io_stall_limit_ns (200 ms). What the DiskBaseline explains does not count.
 	IoStallBudget  *uint32 `protobuf:"varint,30,opt,name=io_stall_budget,json=ioStallBudget,proto3,oneof" json:"io_stall_budget,omitempty"`
 	IoStallLimitNs int64   `protobuf:"varint,31,opt,name=io_stall_limit_ns,json=ioStallLimitNs,proto3" json:"io_stall_limit_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A fraction of the vCPUs' time (0.5).
+	ThrottleLimit *float64 `protobuf:"fixed64,120,opt,name=throttle_limit,json=throttleLimit,proto3,oneof" json:"throttle_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WavePolicy) Reset() {
@@ -915,6 +919,13 @@ func (x *WavePolicy) GetIoStallBudget() uint32 {
 func (x *WavePolicy) GetIoStallLimitNs() int64 {
 	if x != nil {
 		return x.IoStallLimitNs
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetThrottleLimit() float64 {
+	if x != nil && x.ThrottleLimit != nil {
+		return *x.ThrottleLimit
 	}
 	return 0
 }
@@ -1219,7 +1230,7 @@ type Wave struct {
 	LostVms []*LostVm `protobuf:"bytes,18,rep,name=lost_vms,json=lostVms,proto3" json:"lost_vms,omitempty"`
 	// The first 100 hosts that it has cordoned because they seem to harm VMs.
 	SuspectHosts []string `protobuf:"bytes,19,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
-	// Attempts with an I/O stall above the policy's limit.
+	// Attempts that counted against the I/O stall budget.
 	LongIoStallCount uint32 `protobuf:"varint,30,opt,name=long_io_stall_count,json=longIoStallCount,proto3" json:"long_io_stall_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2258,7 +2269,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x0fGetDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\xc6\a\n" +
+	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\x85\b\n" +
 	"\n" +
 	"WavePolicy\x126\n" +
 	"\aoptions\x18\x01 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12\x1b\n" +
@@ -2282,10 +2293,12 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\arollout\x18\x12 \x01(\tR\arollout\x123\n" +
 	"\x16first_stage_host_count\x18\x13 \x01(\rR\x13firstStageHostCount\x12+\n" +
 	"\x0fio_stall_budget\x18\x1e \x01(\rH\x02R\rioStallBudget\x88\x01\x01\x12)\n" +
-	"\x11io_stall_limit_ns\x18\x1f \x01(\x03R\x0eioStallLimitNsB\x11\n" +
+	"\x11io_stall_limit_ns\x18\x1f \x01(\x03R\x0eioStallLimitNs\x12*\n" +
+	"\x0ethrottle_limit\x18x \x01(\x01H\x03R\rthrottleLimit\x88\x01\x01B\x11\n" +
 	"\x0f_failure_budgetB\x0f\n" +
 	"\r_pause_budgetB\x12\n" +
-	"\x10_io_stall_budget\"\xf8\x01\n" +
+	"\x10_io_stall_budgetB\x11\n" +
+	"\x0f_throttle_limit\"\xf8\x01\n" +
 	"\x10StartWaveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +

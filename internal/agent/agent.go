@@ -122,6 +122,7 @@ func Run(ctx context.Context, config Config) error {
 	a.logger.Info("host agent started", "boot_id", formatID(runtime.bootID), "address", config.AdvertiseAddress)
 	go a.endpoint.Serve(listener)
 	go a.runCompaction(ctx)
+	go a.sampleDisks(ctx)
 	go a.network.Run(ctx)
 	config.Telemetry.Register(telemetry.CollectorFunc(a.writeNetworkMetrics))
 	config.Telemetry.Register(telemetry.CollectorFunc(a.writeMetrics))

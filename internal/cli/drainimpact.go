@@ -33,8 +33,8 @@ func formatDelays(migrations []*apiv1.Migration) string {
 		delays = append(delays, fmt.Sprintf("%s over %s (at most %s)", english.Plural(longPauseCount, "pause", ""), promisedPause, formatNanoseconds(maxPauseNs)))
 	}
 	report := buildImpactReport(migrations...)
-	if report.SlowRequestCount > 0 {
-		delays = append(delays, english.Plural(int(report.SlowRequestCount), "disk request", "")+" over 200ms")
+	if report.DelayedRequestCount > 0 {
+		delays = append(delays, english.Plural(int(report.DelayedRequestCount), "disk request", "")+" over 200ms")
 	}
 	if report.ThrottledCount > 0 {
 		delays = append(delays, fmt.Sprintf("%s (by up to %.0f%%)", english.Plural(report.ThrottledCount, "throttled attempt", ""), 100*report.MaxThrottle))

@@ -15,9 +15,12 @@ type impactReport struct {
 	// IOStall has one sample for each attempt whose disks were measured.
 	IOStall stats.Distribution `json:"io_stall_ms"`
 	// UnmeasuredCount counts the attempts that paused a guest and have no such sample.
-	UnmeasuredCount     int     `json:"unmeasured_attempt_count"`
-	RequestCount        uint64  `json:"request_count"`
-	SlowRequestCount    uint64  `json:"slow_request_count"`
+	UnmeasuredCount  int    `json:"unmeasured_attempt_count"`
+	RequestCount     uint64 `json:"request_count"`
+	SlowRequestCount uint64 `json:"slow_request_count"`
+	// DelayedRequestCount is as in apiv1.Migration.GetDelayedRequests.
+	DelayedRequestCount uint64  `json:"delayed_request_count"`
+	ThrottledNs         int64   `json:"throttled_ns"`
 	MaxLatencyNs        int64   `json:"max_request_latency_ns"`
 	ForwardedFrameCount uint64  `json:"forwarded_frame_count"`
 	DroppedFrameCount   uint64  `json:"dropped_frame_count"`
@@ -37,6 +40,9 @@ func buildImpactReport(migrations ...*apiv1.Migration) (report impactReport) {
 		} else if measured.GetPauseNs() > 0 {
 			report.UnmeasuredCount++
 		}
+		delayedCount, _ := migration.GetDelayedRequests()
+		report.DelayedRequestCount += delayedCount
+		report.ThrottledNs += measured.GetThrottledNs()
 		report.ForwardedFrameCount += measured.GetForwardedFrameCount()
 		report.DroppedFrameCount += measured.GetDroppedFrameCount()
 		if report.MaxThrottle = max(report.MaxThrottle, measured.GetMaxThrottle()); measured.GetMaxThrottle() > 0 {
@@ -52,6 +58,12 @@ func (r *impactReport) addCountFields(fields *table) {
 		fields.addField(slowRequestsLabel, fmt.Sprintf("%d of %d; the longest took %s", r.SlowRequestCount, r.RequestCount, formatNanoseconds(r.MaxLatencyNs)))
 	}
 	fields.addField("Network frames", fmt.Sprintf("%d forwarded, %d dropped", r.ForwardedFrameCount, r.DroppedFrameCount))
+	if r.IOStall.Count > 0 || r.DelayedRequestCount > 0 {
+		fields.addField("Delayed requests", fmt.Sprint(r.DelayedRequestCount, " over 200 ms that the storage's earlier latency does not explain, other VMs' included"))
+	}
+	if r.ThrottledNs > 0 {
+		fields.addField("Stopped by throttling", formatNanoseconds(r.ThrottledNs))
+	}
 }
 
 func (r *impactReport) addWaveFields(fields *table) {

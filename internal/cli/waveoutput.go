@@ -100,9 +100,10 @@ func buildWaveFields(wave *apiv1.Wave) table {
 	fields.addField("Lost on untouched hosts", describeLostVMs(wave, true))
 	fields.addField("Migrations", describeWaveMigrations(wave))
 	fields.addField("Guest networks", describeNetworkChecks(wave.Drain))
-	fields.addField("Long pauses", fmt.Sprintf("%d in doubt or above %s, or with dropped frames", wave.LongPauseCount, time.Duration(wave.Policy.PauseLimitNs)))
+	fields.addField("Long pauses", fmt.Sprintf("%d in doubt or above %s, or with dropped frames or throttling above %s",
+		wave.LongPauseCount, time.Duration(wave.Policy.PauseLimitNs), formatPercent(wave.Policy.GetThrottleLimitOrDefault())))
 	if limit := time.Duration(wave.Policy.IoStallLimitNs); limit != 0 {
-		fields.addField("Long I/O stalls", fmt.Sprintf("%d above %s", wave.LongIoStallCount, limit))
+		fields.addField("Long I/O stalls", fmt.Sprintf("%d above %s, as a stall or a delayed request", wave.LongIoStallCount, limit))
 	}
 	return fields
 }

@@ -140,6 +140,8 @@ type Message struct {
 	VmmDescription []byte `protobuf:"bytes,9,opt,name=vmm_description,json=vmmDescription,proto3" json:"vmm_description,omitempty"`
 	// Prepare: QemuMachine.cpu. Release e5a5bb6 would refuse a vmm_description with that field.
 	QemuCpu *v1.QemuCpu `protobuf:"bytes,110,opt,name=qemu_cpu,json=qemuCpu,proto3" json:"qemu_cpu,omitempty"`
+	// Prepare.
+	DiskBaseline *v1.DiskBaseline `protobuf:"bytes,120,opt,name=disk_baseline,json=diskBaseline,proto3" json:"disk_baseline,omitempty"`
 	// Refused and Aborted: this destination would fail again.
 	IsFailurePermanent bool `protobuf:"varint,10,opt,name=is_failure_permanent,json=isFailurePermanent,proto3" json:"is_failure_permanent,omitempty"`
 	// Running: the time from Loaded until the guest's first step, if it is known.
@@ -246,6 +248,13 @@ func (x *Message) GetVmmDescription() []byte {
 func (x *Message) GetQemuCpu() *v1.QemuCpu {
 	if x != nil {
 		return x.QemuCpu
+	}
+	return nil
+}
+
+func (x *Message) GetDiskBaseline() *v1.DiskBaseline {
+	if x != nil {
+		return x.DiskBaseline
 	}
 	return nil
 }
@@ -1094,7 +1103,7 @@ var File_internal_handoff_handoff_proto protoreflect.FileDescriptor
 
 const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a\x1einternal/rpc/nodepb/host.proto\"\xc2\x04\n" +
+	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a\x1einternal/rpc/nodepb/host.proto\"\x83\x05\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.drainless.handoff.v1.KindR\x04kind\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1d\n" +
@@ -1108,7 +1117,8 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x120\n" +
 	"\x14highest_grant_number\x18\b \x01(\rR\x12highestGrantNumber\x12'\n" +
 	"\x0fvmm_description\x18\t \x01(\fR\x0evmmDescription\x120\n" +
-	"\bqemu_cpu\x18n \x01(\v2\x15.drainless.v1.QemuCpuR\aqemuCpu\x120\n" +
+	"\bqemu_cpu\x18n \x01(\v2\x15.drainless.v1.QemuCpuR\aqemuCpu\x12?\n" +
+	"\rdisk_baseline\x18x \x01(\v2\x1a.drainless.v1.DiskBaselineR\fdiskBaseline\x120\n" +
 	"\x14is_failure_permanent\x18\n" +
 	" \x01(\bR\x12isFailurePermanent\x12&\n" +
 	"\x0fresume_delay_ns\x18\v \x01(\x03R\rresumeDelayNs\x12<\n" +
@@ -1245,36 +1255,38 @@ var file_internal_handoff_handoff_proto_goTypes = []any{
 	(*DiskTiming)(nil),        // 10: drainless.handoff.v1.DiskTiming
 	(*nodepb.Assignment)(nil), // 11: drainless.v1.Assignment
 	(*v1.QemuCpu)(nil),        // 12: drainless.v1.QemuCpu
-	(v1.FailureSide)(0),       // 13: drainless.v1.FailureSide
-	(nodepb.CopyState)(0),     // 14: drainless.v1.CopyState
-	(v1.GuestState)(0),        // 15: drainless.v1.GuestState
-	(*v1.AttemptResult)(nil),  // 16: drainless.v1.AttemptResult
-	(*v1.DiskImpact)(nil),     // 17: drainless.v1.DiskImpact
+	(*v1.DiskBaseline)(nil),   // 13: drainless.v1.DiskBaseline
+	(v1.FailureSide)(0),       // 14: drainless.v1.FailureSide
+	(nodepb.CopyState)(0),     // 15: drainless.v1.CopyState
+	(v1.GuestState)(0),        // 16: drainless.v1.GuestState
+	(*v1.AttemptResult)(nil),  // 17: drainless.v1.AttemptResult
+	(*v1.DiskImpact)(nil),     // 18: drainless.v1.DiskImpact
 }
 var file_internal_handoff_handoff_proto_depIdxs = []int32{
 	0,  // 0: drainless.handoff.v1.Message.kind:type_name -> drainless.handoff.v1.Kind
 	11, // 1: drainless.handoff.v1.Message.assignment:type_name -> drainless.v1.Assignment
 	2,  // 2: drainless.handoff.v1.Message.disks:type_name -> drainless.handoff.v1.DiskState
 	12, // 3: drainless.handoff.v1.Message.qemu_cpu:type_name -> drainless.v1.QemuCpu
-	13, // 4: drainless.handoff.v1.Message.failure_side:type_name -> drainless.v1.FailureSide
-	10, // 5: drainless.handoff.v1.DiskState.timing:type_name -> drainless.handoff.v1.DiskTiming
-	4,  // 6: drainless.handoff.v1.Completions.completions:type_name -> drainless.handoff.v1.Completion
-	5,  // 7: drainless.handoff.v1.Completion.votes:type_name -> drainless.handoff.v1.Vote
-	14, // 8: drainless.handoff.v1.Record.state:type_name -> drainless.v1.CopyState
-	6,  // 9: drainless.handoff.v1.Record.source:type_name -> drainless.handoff.v1.Peer
-	15, // 10: drainless.handoff.v1.Record.end_state:type_name -> drainless.v1.GuestState
-	8,  // 11: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
-	9,  // 12: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
-	16, // 13: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
-	6,  // 14: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
-	6,  // 15: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
-	1,  // 16: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
-	17, // 17: drainless.handoff.v1.DiskTiming.impact:type_name -> drainless.v1.DiskImpact
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 4: drainless.handoff.v1.Message.disk_baseline:type_name -> drainless.v1.DiskBaseline
+	14, // 5: drainless.handoff.v1.Message.failure_side:type_name -> drainless.v1.FailureSide
+	10, // 6: drainless.handoff.v1.DiskState.timing:type_name -> drainless.handoff.v1.DiskTiming
+	4,  // 7: drainless.handoff.v1.Completions.completions:type_name -> drainless.handoff.v1.Completion
+	5,  // 8: drainless.handoff.v1.Completion.votes:type_name -> drainless.handoff.v1.Vote
+	15, // 9: drainless.handoff.v1.Record.state:type_name -> drainless.v1.CopyState
+	6,  // 10: drainless.handoff.v1.Record.source:type_name -> drainless.handoff.v1.Peer
+	16, // 11: drainless.handoff.v1.Record.end_state:type_name -> drainless.v1.GuestState
+	8,  // 12: drainless.handoff.v1.Record.outgoing:type_name -> drainless.handoff.v1.OutgoingAttempt
+	9,  // 13: drainless.handoff.v1.Record.outcomes:type_name -> drainless.handoff.v1.Outcome
+	17, // 14: drainless.handoff.v1.Record.results:type_name -> drainless.v1.AttemptResult
+	6,  // 15: drainless.handoff.v1.OutgoingAttempt.destination:type_name -> drainless.handoff.v1.Peer
+	6,  // 16: drainless.handoff.v1.Outcome.source:type_name -> drainless.handoff.v1.Peer
+	1,  // 17: drainless.handoff.v1.Outcome.message:type_name -> drainless.handoff.v1.Message
+	18, // 18: drainless.handoff.v1.DiskTiming.impact:type_name -> drainless.v1.DiskImpact
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_handoff_handoff_proto_init() }

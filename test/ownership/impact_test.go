@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
@@ -53,4 +54,81 @@ func TestIOStallIsReportedAndHaltsAWave(t *testing.T) {
 	c.requireFailure("vm migrate busy --to host-0 --attempts 1 --max-pause 1us", "pause deadline")
 	c.WaitUntil("the impact is reported", func() bool { return getLastMigration().DiskImpact != nil })
 	require.Positive(t, getLastMigration().DiskImpact.SlowRequestCount)
+}
+
+// buildWaveLine returns the command line of a wave that empties host-0.
+func buildWaveLine(t *testing.T, flags string) string {
+	hostsPath := filepath.Join(t.TempDir(), "hosts")
+	require.NoError(t, os.WriteFile(hostsPath, []byte("host-0\n"), 0o600))
+	return "wave start --hosts " + hostsPath + longPauseFlag + " " + flags
+}
+
+func (c *testCluster) setStorageLatency(t *testing.T, latency fault.StorageLatency) {
+	for _, store := range c.GetNodes(pki.RoleStore) {
+		assert.NoError(t, store.UpdateFaults(t.Context(), func(settings *fault.Settings) { settings.Storage = latency }))
+	}
+}
+
+func (c *testCluster) waitForDiskImpact(t *testing.T) (migration *apiv1.Migration) {
+	c.WaitUntil("the impact is reported", func() bool {
+		migrations, err := c.Operator.ListAllMigrations(t.Context(), &apiv1.ListMigrationsRequest{NewestFirst: true})
+		require.NoError(t, err)
+		migration = migrations[0]
+		return migration.DiskImpact != nil && migration.Result != nil
+	})
+	return migration
+}
+
+// slowTail delays 3% of the requests, while the others keep completing.
+var slowTail = fault.StorageLatency{TailProbability: 0.1, TailMin: 300 * time.Millisecond, TailMax: 400 * time.Millisecond}
+
+const steadyVMFlags = smallVMFlags + " --iops 1000 --queues 4 --queue-depth 64 --access uniform"
+
+func TestSlowRequestsInPrecopyHaltAWave(t *testing.T) {
+	c := startCluster(t, cluster.Config{EnableFaults: true})
+	c.runLine("vm delete db --force")
+	c.runLine("vm create steady --host host-0" + steadyVMFlags)
+	c.requireProgress("steady")
+	c.OnPhase(fault.PhasePrecopy, func() {
+		c.setStorageLatency(t, slowTail)
+		time.Sleep(2 * time.Second)
+		c.setStorageLatency(t, fault.StorageLatency{})
+	})
+	c.requireFailure(buildWaveLine(t, "--io-stall-budget 0"), "I/O stall budget of 0 is exceeded.*VM steady")
+	c.waitForDiskImpact(t)
+	require.Regexp(t, `(?s)Long I/O stalls: +1 .*Delayed requests: +[1-9]`, c.runLine("wave report"))
+}
+
+func TestSlowRequestsOfAnotherVMBelongToTheMigration(t *testing.T) {
+	c := startCluster(t, cluster.Config{EnableFaults: true})
+	c.runLine("vm create steady --host host-0" + steadyVMFlags)
+	c.runLine("vm create idle --host host-0" + smallVMFlags + " --iops 1")
+	time.Sleep(2 * time.Second) // The baseline needs a sample.
+	c.OnPhase(fault.PhasePrecopy, func() {
+		c.setStorageLatency(t, slowTail)
+		time.Sleep(3 * time.Second)
+	})
+	c.runLine("vm migrate idle --to host-1" + longPauseFlag)
+	require.Positive(t, c.waitForDiskImpact(t).Result.Metrics.BystanderImpact.GetDelayedRequestCount())
+}
+
+func TestStorageThatWasSlowDelaysNoRequestOfAMigration(t *testing.T) {
+	c := startCluster(t, cluster.Config{EnableFaults: true})
+	c.runLine("vm delete db --force")
+	c.setStorageLatency(t, fault.StorageLatency{Latency: 250 * time.Millisecond})
+	c.runLine("vm create steady --host host-0" + steadyVMFlags)
+	c.requireProgress("steady")
+	c.runLine("vm migrate steady --to host-1" + longPauseFlag)
+	migration := c.waitForDiskImpact(t)
+	require.Positive(t, migration.DiskImpact.SlowRequestCount)
+	delayedCount, _ := migration.GetDelayedRequests()
+	require.Zero(t, delayedCount)
+}
+
+func TestHeavyThrottlingHaltsAWave(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	c.runLine("vm delete db --force")
+	c.runLine("vm create writer --host host-0" + smallVMFlags + " --dirty-rate 256MiB")
+	c.requireFailure(buildWaveLine(t, "--pause-budget 0 --pause-limit 1m --max-pause 1s --bandwidth 16MiB"), "pause budget of 0 is exceeded.*VM writer")
+	require.Regexp(t, `(?s)Long pauses: +1 .*Stopped by throttling: +[1-9]`, c.runLine("wave report"))
 }

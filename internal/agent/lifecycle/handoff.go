@@ -106,9 +106,11 @@ type outgoing struct {
 // the options or does not answer, before the destination hears of the attempt.
 func (i *Instance) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer {
 	host := i.host
+	i.SampleDisks(i.sampler.isHostMigrating) // The baseline includes the latest requests.
 	o := &outgoing{instance: i, Transfer: migration.NewTransfer(i.ctx, migration.TransferConfig{
 		Command: command, MaxPause: host.Config.GetMaxPause(command.Options),
 		Machine: host.Machine, Scheduler: host.Scheduler, Dial: host.Dial, OnPause: i.RaisePriority,
+		DiskBaseline: i.sampler.getBaseline(),
 	})}
 	attemptID := command.Assignment.AttemptId
 	i.controlGuest(&nodepb.ControlCopy{}, i.isOutsideHandoff, func(_ *apiv1.GuestStatus, err error) {

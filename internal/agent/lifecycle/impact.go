@@ -21,6 +21,8 @@ func (i *Instance) beginImpact(attemptID uint64) {
 
 func (i *Instance) endImpact() {
 	impact := i.volumes.TakeImpact()
+	impact.Baseline, impact.BystanderImpact, i.sampler.bystanderImpact = i.sampler.getBaseline(), i.sampler.bystanderImpact, nil
+	i.sampler.takeCounts(i.volumes)
 	if impact.AttemptId, i.measuredAttemptID = i.measuredAttemptID, 0; impact.AttemptId != 0 && i.host.OnDiskImpact != nil {
 		i.host.OnDiskImpact(impact)
 	}

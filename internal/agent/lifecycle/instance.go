@@ -108,7 +108,7 @@ type Instance struct {
 	queuedCalls      []*call
 	runningCallCount int
 
-	isRegistered, hasReceivedState, isResuming, isUpdatingSegments bool
+	isIncoming, isRegistered, hasReceivedState, isResuming, isUpdatingSegments bool
 	// isAbortingResume is true during AbortResume, and isResumeAborted once that has come in time.
 	isAbortingResume, isResumeAborted bool
 	// wasFirstStepForbidden and isAdoptedBeforeHold are from the record of an adopted instance.
@@ -117,6 +117,7 @@ type Instance struct {
 	outgoing *outgoing
 	// measuredAttemptID is the attempt whose apiv1.DiskImpact the volumes are measuring, or zero.
 	measuredAttemptID uint64
+	sampler           diskSampler
 	// lowerPriority undoes RaisePriority, and may be nil.
 	lowerPriority func()
 	// isForwardingEnded is true from the hold or Destroy. onForwardingEnded waits for that, and may be nil.
@@ -133,6 +134,8 @@ func newInstance(host *Host, directory Directory, assignment *nodepb.Assignment)
 // Launch implements handoff.Environment.CreateCopy.
 func Launch(host *Host, directory Directory, assignment *nodepb.Assignment, prepare *handoff.Message, done func(error)) *Instance {
 	i := newInstance(host, directory, assignment)
+	i.isIncoming = prepare != nil
+	i.sampler.addSample(prepare.GetDiskBaseline())
 	config := i.newVMMConfig(assignment)
 	config.IsIncoming, config.Description, config.CPU = prepare != nil, prepare.GetVmmDescription(), prepare.GetQemuCpu()
 	var volumes *volume.Set

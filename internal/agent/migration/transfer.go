@@ -63,6 +63,8 @@ type TransferConfig struct {
 	Machine   *handoff.Machine
 	Scheduler task.Scheduler
 	Dial      Dialer
+	// DiskBaseline goes to the destination.
+	DiskBaseline *apiv1.DiskBaseline
 	// OnPause is a callback that runs when the pause begins.
 	OnPause func()
 }
@@ -85,6 +87,9 @@ type Transfer struct {
 
 	mutex   sync.Mutex
 	metrics *apiv1.AttemptMetrics
+	// throttle is the current fraction. metrics.ThrottledNs has the time before throttleTime.
+	throttle     float64
+	throttleTime time.Time
 	// forwarder is nil until the pause is confirmed.
 	forwarder *volume.Forwarder
 }
@@ -104,8 +109,21 @@ func (t *Transfer) Stop() { t.cancel() }
 
 // GetMetrics implements handoff.Transfer.
 func (t *Transfer) GetMetrics() (snapshot *apiv1.AttemptMetrics) {
-	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { snapshot = proto.CloneOf(metrics) })
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
+		snapshot = proto.CloneOf(metrics)
+		snapshot.ThrottledNs += t.getUncountedThrottleNs()
+	})
 	return snapshot
+}
+
+// getUncountedThrottleNs needs the mutex.
+func (t *Transfer) getUncountedThrottleNs() int64 {
+	return int64(t.throttle * float64(t.config.Scheduler.Now().Sub(t.throttleTime)))
+}
+
+// AddBystanderImpact adds impact to the metrics.
+func (t *Transfer) AddBystanderImpact(impact *apiv1.BystanderImpact) {
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.BystanderImpact = metrics.BystanderImpact.Add(impact) })
 }
 
 func (t *Transfer) useMetrics(use func(*apiv1.AttemptMetrics)) {
@@ -133,6 +151,7 @@ func (t *Transfer) sendGuest(guest vmm.Instance, volumes *volume.Set) (err error
 	t.volumes = volumes
 	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)
 	prepare.Assignment, prepare.VmmDescription, prepare.QemuCpu = command.Assignment, guest.Describe(), guest.GetMachine().GetCpu()
+	prepare.DiskBaseline = t.config.DiskBaseline
 	if err := t.link.SendPrepare(prepare); err != nil {
 		return err
 	}
@@ -248,7 +267,11 @@ func (t *Transfer) ReportRound() {
 
 // ReportThrottle implements vmm.Stream.
 func (t *Transfer) ReportThrottle(fraction float64) {
-	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.MaxThrottle = max(metrics.MaxThrottle, fraction) })
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
+		metrics.MaxThrottle = max(metrics.MaxThrottle, fraction)
+		metrics.ThrottledNs += t.getUncountedThrottleNs()
+		t.throttle, t.throttleTime = fraction, t.config.Scheduler.Now()
+	})
 }
 
 // LimitDiskReads implements vmm.Stream.
@@ -299,6 +322,7 @@ func (t *Transfer) BeginPause() error {
 		return errors.New("the attempt has ended before the pause")
 	}
 	t.pauseTime = t.config.Scheduler.Now()
+	t.ReportThrottle(0)
 	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.PauseStartUnixNs = t.pauseTime.UnixNano() })
 	return attributeToLink(t.link.BeginPause())
 }

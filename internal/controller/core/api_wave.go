@@ -46,6 +46,7 @@ func (c *Core) completePolicy(requested *apiv1.WavePolicy, hostCount int) (*apiv
 	policy.MaxAttemptCount = cmp.Or(policy.MaxAttemptCount, defaultWaveAttemptCount)
 	policy.FailureBudget = cmp.Or(policy.FailureBudget, new(uint32((hostCount+defaultFailureShareDivisor-1)/defaultFailureShareDivisor)))
 	policy.PauseBudget = cmp.Or(policy.PauseBudget, new(uint32(defaultPauseBudget)))
+	policy.ThrottleLimit = new(policy.GetThrottleLimitOrDefault())
 	for _, duration := range []struct {
 		name         string
 		value        *int64
@@ -64,6 +65,8 @@ func (c *Core) completePolicy(requested *apiv1.WavePolicy, hostCount int) (*apiv
 	switch {
 	case policy.Concurrency > maxConcurrency:
 		return nil, newInvalidError("concurrency is %d, expected at most %d", policy.Concurrency, maxConcurrency)
+	case !(*policy.ThrottleLimit >= 0 && *policy.ThrottleLimit <= 1):
+		return nil, newInvalidError("throttle_limit is %v, expected a fraction from 0 to 1", *policy.ThrottleLimit)
 	case policy.MaxAttemptCount > maxAttemptCount:
 		return nil, newInvalidError("max_attempt_count is %d, expected at most %d", policy.MaxAttemptCount, maxAttemptCount)
 	case policy.HealthPeriodNs >= policy.PatchTimeoutNs:

@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -24,28 +28,60 @@ func (c *Core) applyDiskImpact(v *vm, h *host, report *nodepb.CopyReport) {
 	if a == nil || a.DiskImpact != nil || a.VmId != v.Spec.Id || h.Name != a.Source && h.Name != a.Destination {
 		return
 	}
-	a.edit().Migration.DiskImpact = &apiv1.DiskImpact{StallNs: impact.StallNs, MaxLatencyNs: impact.MaxLatencyNs, RequestCount: impact.RequestCount, SlowRequestCount: impact.SlowRequestCount}
+	impact = proto.CloneOf(impact)
+	impact.AttemptId, a.edit().Migration.DiskImpact = 0, impact
 	if c.config.OnDiskImpact != nil {
 		c.config.OnDiskImpact(a.DiskImpact)
 	}
-	if w := c.getWave(a.DrainId); w != nil && w.patch != nil {
-		c.checkIOStall(w, a)
-	}
+	c.checkDiskDelay(a)
 }
 
-func (c *Core) checkIOStall(w *wave, a *attempt) {
-	stall, limit := time.Duration(a.DiskImpact.StallNs), cmp.Or(time.Duration(w.patch.IoStallLimitNs), defaultIOStallLimit)
-	if stall <= limit || a.stored.IsStallUnreported {
+// countDelays counts what a final attempt has cost its guests against the budgets of w, its drain or wave.
+func (c *Core) countDelays(w *wave, v *vm, a *attempt) {
+	c.countNetworkImpact(w, v, a)
+	if w.patch == nil {
 		return
 	}
-	c.countIOStall(w, fmt.Sprintf("the last stall above %s was that of VM %s, for %s", limit, a.VmName, stall.Round(time.Millisecond)))
+	metrics := a.Result.GetMetrics()
+	if metrics.GetPauseNs() > w.patch.PauseLimitNs || metrics.GetMaxThrottle() > w.patch.GetThrottleLimitOrDefault() {
+		c.countLongPause(a)
+	}
+	c.checkDiskDelay(a)
 }
 
-func (c *Core) countIOStall(w *wave, description string) {
-	w.stored.LongIoStallCount++
-	w.stored.ChargedIoStallCount++
-	c.save(w.stored)
-	if budget := w.patch.IoStallBudget; budget != nil && w.stored.ChargedIoStallCount > *budget && w.EndUnixNs == 0 {
+// checkDiskDelay is called for the attempt's result and for its impact, which arrive in any order.
+func (c *Core) checkDiskDelay(a *attempt) {
+	if w := c.getWave(a.DrainId); w != nil && w.patch != nil {
+		if description := describeDiskDelay(a.Migration, cmp.Or(time.Duration(w.patch.IoStallLimitNs), defaultIOStallLimit)); description != "" {
+			c.countIOStall(w, a, description)
+		}
+	}
+}
+
+// describeDiskDelay returns "" unless migration has stalled a disk or delayed a request beyond limit.
+func describeDiskDelay(migration *apiv1.Migration, limit time.Duration) string {
+	impact, metrics := migration.DiskImpact, migration.Result.GetMetrics()
+	stall, baselineStall := time.Duration(impact.GetStallNs()), time.Duration(impact.GetBaseline().GetStallNs())
+	if stall > limit && (baselineStall <= limit || stall > baselineStall+limit || metrics.GetPauseNs() > int64(limit)) {
+		return fmt.Sprintf("the last stall above %s was that of VM %s, for %s", limit, migration.VmName, stall.Round(time.Millisecond))
+	}
+	if count, latency := migration.GetDelayedRequests(); count > 0 && latency > limit {
+		return fmt.Sprintf("the migration of VM %s has delayed %s, for up to %s",
+			migration.VmName, english.Plural(int(count), "disk request", ""), latency.Round(time.Millisecond))
+	}
+	return ""
+}
+
+// countIOStall counts an attempt against the I/O stall budget of w, once.
+func (c *Core) countIOStall(w *wave, a *attempt, description string) {
+	if a.stored.IsLongIoStall {
+		return
+	}
+	a.edit().IsLongIoStall = true
+	stored := writes.Edit(c.writes, w.stored)
+	stored.LongIoStallCount++
+	stored.ChargedIoStallCount++
+	if budget := w.patch.IoStallBudget; budget != nil && stored.ChargedIoStallCount > *budget && w.EndUnixNs == 0 {
 		c.haltWave(w, fmt.Sprintf("the I/O stall budget of %d is exceeded; %s", *budget, description))
 	}
 }
@@ -55,7 +91,7 @@ func (c *Core) countIOStall(w *wave, description string) {
 func (c *Core) watchDiskImpact(a *attempt) {
 	w := c.getWave(a.DrainId)
 	if w == nil || w.patch == nil || w.patch.IoStallBudget == nil || a.State != migrationCompleted ||
-		a.DiskImpact != nil || a.stored.IsStallUnreported || !a.Result.GetMetrics().GetIsDiskImpactMeasured() {
+		a.DiskImpact != nil || a.stored.IsLongIoStall || !a.Result.GetMetrics().GetIsDiskImpactMeasured() {
 		return
 	}
 	c.clock.Schedule(c.clock.Now().Add(unreportedStallTimeout), func() {
@@ -63,9 +99,7 @@ func (c *Core) watchDiskImpact(a *attempt) {
 		if a.DiskImpact != nil || w.EndUnixNs != 0 || v == nil || !v.IsActive || v.Owner.AttemptId != a.Id {
 			return
 		}
-		if a.edit().IsStallUnreported = true; c.attempts[a.Id] == a {
-		}
-		c.countIOStall(w, fmt.Sprintf("%s has not reported the stall of VM %s within %s", a.Destination, a.VmName, unreportedStallTimeout))
+		c.countIOStall(w, a, fmt.Sprintf("%s has not reported the stall of VM %s within %s", a.Destination, a.VmName, unreportedStallTimeout))
 		c.endGroup()
 	})
 }

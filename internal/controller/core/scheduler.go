@@ -146,10 +146,7 @@ func (c *Core) onAttemptClosed(v *vm, a *attempt) {
 	} else {
 		w.FailedCount++
 	}
-	c.countNetworkImpact(w, v, a)
-	if w.patch != nil && a.Result.GetMetrics().GetPauseNs() > w.patch.PauseLimitNs {
-		c.countLongPause(a)
-	}
+	c.countDelays(w, v, a)
 	c.save(w.stored)
 	c.setSlot(a, slotNone)
 	w.attempts.Delete(a.Sequence)

@@ -891,8 +891,8 @@ type Attempt struct {
 	IsDiscardRequested bool `protobuf:"varint,7,opt,name=is_discard_requested,json=isDiscardRequested,proto3" json:"is_discard_requested,omitempty"`
 	// It has counted against its wave's pause budget.
 	IsLongPause bool `protobuf:"varint,8,opt,name=is_long_pause,json=isLongPause,proto3" json:"is_long_pause,omitempty"`
-	// It has counted against its wave's I/O stall budget, because its stall was not reported.
-	IsStallUnreported bool `protobuf:"varint,40,opt,name=is_stall_unreported,json=isStallUnreported,proto3" json:"is_stall_unreported,omitempty"`
+	// It has counted against its wave's I/O stall budget.
+	IsLongIoStall bool `protobuf:"varint,40,opt,name=is_long_io_stall,json=isLongIoStall,proto3" json:"is_long_io_stall,omitempty"`
 	// As in the destination's CopyReport.
 	IsFirstStepPending bool  `protobuf:"varint,70,opt,name=is_first_step_pending,json=isFirstStepPending,proto3" json:"is_first_step_pending,omitempty"`
 	ResumeDelayNs      int64 `protobuf:"varint,71,opt,name=resume_delay_ns,json=resumeDelayNs,proto3" json:"resume_delay_ns,omitempty"`
@@ -986,9 +986,9 @@ func (x *Attempt) GetIsLongPause() bool {
 	return false
 }
 
-func (x *Attempt) GetIsStallUnreported() bool {
+func (x *Attempt) GetIsLongIoStall() bool {
 	if x != nil {
-		return x.IsStallUnreported
+		return x.IsLongIoStall
 	}
 	return false
 }
@@ -1088,7 +1088,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x126\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x126\n" +
-	"\x17remaining_attempt_count\x18\x04 \x01(\rR\x15remainingAttemptCount\"\xe1\x03\n" +
+	"\x17remaining_attempt_count\x18\x04 \x01(\rR\x15remainingAttemptCount\"\xda\x03\n" +
 	"\aAttempt\x125\n" +
 	"\tmigration\x18\x01 \x01(\v2\x17.drainless.v1.MigrationR\tmigration\x12$\n" +
 	"\x0esource_boot_id\x18\x02 \x01(\x06R\fsourceBootId\x12.\n" +
@@ -1098,8 +1098,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\ais_held\x18\x05 \x01(\bR\x06isHeld\x12.\n" +
 	"\x13is_cancel_requested\x18\x06 \x01(\bR\x11isCancelRequested\x120\n" +
 	"\x14is_discard_requested\x18\a \x01(\bR\x12isDiscardRequested\x12\"\n" +
-	"\ris_long_pause\x18\b \x01(\bR\visLongPause\x12.\n" +
-	"\x13is_stall_unreported\x18( \x01(\bR\x11isStallUnreported\x121\n" +
+	"\ris_long_pause\x18\b \x01(\bR\visLongPause\x12'\n" +
+	"\x10is_long_io_stall\x18( \x01(\bR\risLongIoStall\x121\n" +
 	"\x15is_first_step_pending\x18F \x01(\bR\x12isFirstStepPending\x12&\n" +
 	"\x0fresume_delay_ns\x18G \x01(\x03R\rresumeDelayNs*U\n" +
 	"\tStaleness\x12\x19\n" +
