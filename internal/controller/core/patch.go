@@ -234,7 +234,7 @@ func (c *Core) countLongPause(a *attempt) {
 	w.stored.LongPauseCount++
 	c.save(w.stored)
 	if w.stored.ChargedPauseCount++; w.stored.ChargedPauseCount > w.patch.GetPauseBudget() {
-		c.haltWave(w, fmt.Sprintf("the pause budget of %d is exceeded; the last pause in doubt, with dropped frames or above %s was that of VM %s",
+		c.haltWave(w, fmt.Sprintf("the pause budget of %d is exceeded; the last pause in doubt, with dropped frames, after heavy throttling or above %s was that of VM %s",
 			w.patch.GetPauseBudget(), time.Duration(w.patch.PauseLimitNs), a.VmName))
 	}
 }
