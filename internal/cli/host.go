@@ -118,7 +118,7 @@ func newHostDrainCommand() *cobra.Command {
 			PrintProgress(command, "Guest networks: %s.", description)
 		}
 		if drain.EmptiedHostCount < drain.HostCount {
-			return fmt.Errorf("%d of %d hosts were uncordoned or moved to another drain before they were empty; see 'drainless host list'",
+			return fmt.Errorf("%d of %d hosts were uncordoned or moved to another drain before they were empty, or a confirmation of the records aborted the drain; see 'drainless host list'",
 				drain.HostCount-drain.EmptiedHostCount, drain.HostCount)
 		}
 		impact, err := describeDrainImpact(command.Context(), client, drain)

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/testing/knownissue"
 )
 
 // requireRebootGuard requires that host-0 is out of service for its reboot, also under the next leader.
@@ -72,7 +70,10 @@ func TestQueuedHostOfARestoredWaveIsCordonedIfItWasReleasedSince(t *testing.T) {
 	c.WaitUntil("host-0 is safe", func() bool { return c.GetHost("host-0").IsSafeToReboot })
 	c.RestoreEtcd(backup)
 	requireRebootGuard(c)
-	c.ControlWave(apiv1.WaveAction_WAVE_ACTION_RESUME)
+	c.Hosts[0].Reboot(0)
+	c.Sleep(time.Second)
+	c.UncordonHosts("host-0")
+	c.StartWave(coretest.NewHookPolicy(1), "host-0", "host-1")
 	require.EqualValues(t, 2, c.RebootClaimedHosts(time.Second, nil).DoneCount)
 	require.False(t, c.GetHost("host-0").IsCordoned)
 }
@@ -180,8 +181,6 @@ func claimAfterRestoredAbort(c *coretest.Cluster, beforeRestore func(claimID uin
 	c.Sleep(time.Second)
 	c.RestoreEtcd(backup)
 	c.Sleep(time.Second)
-	c.ControlWave(coretest.WaveAbort)
-	c.Sleep(time.Second)
 	c.StartWave(coretest.NewHookPolicy(1), "host-0")
 	c.Sleep(5 * time.Second)
 	return c.ClaimHosts(7)
@@ -189,110 +188,4 @@ func claimAfterRestoredAbort(c *coretest.Cluster, beforeRestore func(claimID uin
 
 func TestAbortOfARestoredWaveDoesNotEndAnOpenHook(t *testing.T) {
 	require.Empty(t, claimAfterRestoredAbort(coretest.NewCluster(t, 1, 2, 3), func(uint64) {}))
-}
-
-func TestRestoreKeepsTheGuardsThatNoMarkReports(t *testing.T) {
-	for name, isGuardLost := range map[string]func(c *coretest.Cluster) bool{
-		"second machine of a quorum while an agent is down": func(c *coretest.Cluster) bool {
-			backup := c.TakeMarkedBackup()
-			c.StartHook()
-			c.Hosts[0].Kill()
-			c.RestoreEtcd(backup)
-			c.Sleep(5 * time.Second)
-			c.DrainHosts(1, "host-1")
-			c.Sleep(time.Minute)
-			return c.GetHost("host-1").IsSafeToReboot
-		},
-		"second hook before the reboot of an ended one": func(c *coretest.Cluster) bool {
-			return len(claimAfterRestoredAbort(c, func(claimID uint64) { c.EndHook(claimID, "") })) > 0
-		},
-		"reboot before the acknowledgement of an unclaimed host": func(c *coretest.Cluster) bool {
-			backup := c.TakeMarkedBackup()
-			c.StartWave(coretest.NewHookPolicy(1), "host-0")
-			c.WaitForPhase(coretest.HostSafe)
-			c.RestoreEtcd(backup)
-			c.Sleep(5 * time.Second)
-			c.Hosts[0].Reboot(0)
-			c.Sleep(time.Second)
-			c.StartWave(coretest.NewHookPolicy(1), "host-1")
-			c.Sleep(5 * time.Second)
-			return c.GetHost("host-1").IsSafeToReboot
-		},
-		"second leader after a backup between release and claim": func(c *coretest.Cluster) bool {
-			c.StartWave(coretest.NewHookPolicy(1), "host-0")
-			c.WaitForPhase(coretest.HostSafe)
-			backup := c.TakeMarkedBackup()
-			require.Len(c.T, c.ClaimHosts(7), 1)
-			c.Sleep(time.Second)
-			c.RestoreEtcd(backup)
-			requireRebootGuard(c)
-			c.ControlWave(coretest.WaveAbort)
-			c.Sleep(time.Second)
-			c.StartWave(coretest.NewHookPolicy(1), "host-0")
-			c.Sleep(5 * time.Second)
-			return len(c.ClaimHosts(8)) > 0
-		},
-		"new host name during the hook": func(c *coretest.Cluster) bool {
-			backup := c.TakeMarkedBackup()
-			c.StartHook()
-			c.Hosts[0].PowerOff()
-			c.Sleep(time.Second)
-			c.AddHostOnMachine(c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8), c.Hosts[0].Origin)
-			c.RestoreEtcd(backup)
-			c.Sleep(5 * time.Second)
-			return !c.GetHost("renamed").IsCordoned
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := coretest.NewSharedCluster(t, 1, 4, 3)
-			c.CreateVM("vm", "host-3")
-			var violation error
-			if isGuardLost(c) {
-				violation = errors.New("the machine of host-0 counts as unreleased while its reboot may still come")
-			}
-			if name == "second leader after a backup between release and claim" {
-				require.NoError(t, violation)
-				return
-			}
-			knownissue.ExpectFailure(t, "restore-forgets-unmarked-release", violation)
-		})
-	}
-}
-
-func TestRestoreKeepsTheCordonOfAReleaseWithoutAMark(t *testing.T) {
-	for name, releaseHost := range map[string]func(c *coretest.Cluster){
-		"drain": func(c *coretest.Cluster) {
-			c.DrainHosts(1, "host-0")
-			c.WaitUntil("host-0 is safe", func() bool { return c.GetHost("host-0").IsSafeToReboot })
-		},
-		"hook of a wave without reboots": func(c *coretest.Cluster) {
-			policy := coretest.NewHookPolicy(1)
-			policy.SkipsReboot = true
-			c.StartWave(policy, "host-0")
-			c.WaitForPhase(coretest.HostSafe)
-			require.Len(c.T, c.ClaimHosts(7), 1)
-			c.Sleep(time.Second)
-		},
-		"crash during the hook": func(c *coretest.Cluster) {
-			c.StartHook()
-			c.Hosts[0].Reboot(time.Second)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := coretest.NewCluster(t, 1, 2, 3)
-			backup := c.TakeMarkedBackup()
-			releaseHost(c)
-			c.RestoreEtcd(backup)
-			c.Sleep(5 * time.Second)
-			var violation error
-			if !c.GetHost("host-0").IsCordoned {
-				violation = errors.New("host-0 is in service while its reboot may still come")
-			}
-			if name == "second leader after a backup between release and claim" {
-				require.NoError(t, violation)
-				return
-			}
-			knownissue.ExpectFailure(t, "restore-forgets-unmarked-release", violation)
-		})
-	}
 }

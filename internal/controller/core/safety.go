@@ -27,7 +27,7 @@ func (c *Core) reconcileHost(h *host) {
 	c.config.Sink.Notify(Topic{host: h.Name})
 	if h.waveHost != nil {
 		c.noteHostSafe(h.waveHost)
-	} else if w := c.getWave(h.WaveId); w != nil {
+	} else if w := c.getWave(h.WaveId); w != nil && w.isRunning() {
 		w.EmptiedHostCount++
 		c.releaseMachine(h)
 		c.setWave(h, nil)

@@ -128,8 +128,19 @@ func (c *Core) setWave(h *host, w *wave) {
 	c.queueHostAndVMs(h)
 }
 
-// isRunning reports whether the wave may start anything. A plain drain always may.
-func (w *wave) isRunning() bool { return w.patch == nil || w.stored.State == waveRunning }
+// isRunning reports whether the wave may start anything. Only a new generation aborts a plain drain.
+func (w *wave) isRunning() bool {
+	return w.stored.State == waveRunning || w.patch == nil && w.stored.State != waveAborted
+}
+
+// abortDrain leaves the remaining hosts of a plain drain cordoned, and releases none.
+func (c *Core) abortDrain(w *wave) {
+	c.cancelWaveAttempts(w, func(*attempt) bool { return true })
+	for _, h := range w.hosts.Values() {
+		c.setWave(h, nil)
+		c.endGroup()
+	}
+}
 
 // updateSlot frees the slot of an attempt that only a repair or an operator can
 // end. One that resumes counts again, which delays new attempts.
@@ -189,6 +200,8 @@ func (c *Core) reconcileWave(w *wave) {
 	}
 	if w.patch != nil {
 		c.reconcilePatch(w)
+	} else if w.stored.State == waveAborted {
+		c.abortDrain(w)
 	}
 	c.startReadyAttempts(w)
 	if c.isBarrierComplete(w) {

@@ -6,7 +6,7 @@ import (
 	apiv1 "drainless/api/v1"
 )
 
-const restoredWaveReason = "its records were restored from a backup, and lack any host that it has released since; once no hook runs and no reboot is ordered, run `wave resume`"
+const restoredWaveReason = "the controllers' records were restored or confirmed, and may lack its later progress"
 
 // MarkRestored notes in a record from a backup what may have changed since, and reports whether there is any such thing.
 func MarkRestored(value Record) bool {
@@ -28,8 +28,8 @@ func MarkRestored(value Record) bool {
 		value.AwaitedIncarnation = cmp.Or(value.AwaitedIncarnation, value.MountedIncarnation, value.Position.GetIncarnation())
 		value.MayHaveMissedRecovery = true
 	case *Wave:
-		if value.Policy != nil && value.Drain.GetEndUnixNs() == 0 && value.State != apiv1.WaveState_WAVE_STATE_ABORTED {
-			value.State, value.Reason, value.IsAlsoPaused = apiv1.WaveState_WAVE_STATE_HALTED, restoredWaveReason, value.IsPaused()
+		if value.Drain.GetEndUnixNs() == 0 && value.State != apiv1.WaveState_WAVE_STATE_ABORTED {
+			value.State, value.Reason, value.IsAlsoPaused = apiv1.WaveState_WAVE_STATE_ABORTED, restoredWaveReason, false
 		}
 	default:
 		return false

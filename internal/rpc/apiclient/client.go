@@ -150,8 +150,11 @@ func (c invoker) Invoke(ctx context.Context, method string, request, response an
 		}
 		c.mutex.Lock()
 		c.dropLeader(current)
-		if c.probeError = err; server.Addr != nil {
-			c.reachedTime = time.Now()
+		// An aborted call has no cause of its own, and must not hide that of the call which dropped the leader.
+		if !wasAborted || c.probeError == nil {
+			if c.probeError = err; server.Addr != nil {
+				c.reachedTime = time.Now()
+			}
 		}
 		if server.Addr != nil && current.lastSeen.Sub(callStart) > probeInterval {
 			// The leader was serving this call; the timeout starts at its failure.

@@ -58,3 +58,6 @@ func needsConfirmation(records *apiv1.Reconciliation) bool {
 		return records.State == apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION
 	}
 }
+
+// StopConfirming ends the effect of Config.ConfirmsRecords.
+func (c *Cluster) StopConfirming() { c.stopConfirming() }
