@@ -18,8 +18,9 @@ const (
 	// longPauseFlag keeps a busy machine from causing rollbacks.
 	longPauseFlag = " --max-pause 1m"
 
-	stateRunning = apiv1.VmState_VM_STATE_RUNNING
-	stateLost    = apiv1.VmState_VM_STATE_LOST
+	stateUnreachable = apiv1.VmState_VM_STATE_UNREACHABLE
+	stateRunning     = apiv1.VmState_VM_STATE_RUNNING
+	stateLost        = apiv1.VmState_VM_STATE_LOST
 )
 
 var storeNames = []string{"store-0", "store-1", "store-2"}

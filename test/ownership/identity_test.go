@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
@@ -75,17 +76,17 @@ func TestSecondAgentIsRefusedUntilNothingIsLeftOfTheFirst(t *testing.T) {
 	first, guests := c.GetNode("host-0"), c.listGuestPIDs()
 	second := c.startExtraProcess("host-0", "--runtime-directory", c.getSpareRuntimeDirectory())
 	c.runLine("host cordon host-0")
-	requireRefusal := func(cause string) {
+	requireRefusal := func(cause string, expectedState apiv1.VmState) {
 		t.Helper()
 		second.waitForCause(cause)
 		require.Regexp(t, "Refused process: .*"+cause, c.runLine("host show host-0"))
 		require.False(t, c.GetHost("host-0").IsSafeToReboot)
-		require.Equal(t, stateRunning, c.GetVM("db").State)
+		c.waitForState("db", expectedState)
 	}
-	requireRefusal("already connected from another process")
+	requireRefusal("already connected from another process", stateRunning)
 
 	require.NoError(t, first.Signal(syscall.SIGSTOP))
-	requireRefusal("its earlier boot still has guest process")
+	requireRefusal("its earlier boot still has guest process", stateUnreachable)
 	c.requireFailure("vm start db --timeout 3s", "--timeout 3s has passed")
 	require.Equal(t, guests, c.listGuestPIDs())
 
@@ -112,7 +113,7 @@ func TestAgentIsRefusedWhileGuestsOfItsDeletedRuntimeDirectoryRun(t *testing.T) 
 	require.NoError(t, os.RemoveAll(host.RuntimeDirectory))
 	c.startNode("host-0")
 	c.waitForLog(host.LogPath, "its earlier boot still has guest process")
-	require.Equal(t, stateRunning, c.GetVM("db").State)
+	c.waitForState("db", stateUnreachable)
 
 	require.NoError(t, guest.Kill())
 	c.waitForState("db", stateLost)
@@ -125,7 +126,7 @@ func TestAgentOnAnotherMachineNeedsAnOperator(t *testing.T) {
 	c.restartController()
 	second := c.startExtraProcess("host-0", "--runtime-directory", c.getSpareRuntimeDirectory(), "--machine-id", "other")
 	second.waitForCause("on machine .*other.* instead of .*host confirm-down host-0")
-	require.Equal(t, stateRunning, c.GetVM("db").State)
+	c.waitForState("db", stateUnreachable)
 
 	c.runLine("host confirm-down host-0")
 	c.waitForConnection("host-0", true)

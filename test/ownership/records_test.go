@@ -30,9 +30,7 @@ func TestCancelledMigrationStaysRunningAcrossAFailover(t *testing.T) {
 
 	c.restartController()
 	c.waitForConnection("host-0", true)
-	vm := c.GetVM("db")
-	require.Equal(t, stateRunning, vm.State, vm.Reason)
-	require.Equal(t, "host-1", vm.Host)
+	require.Equal(t, "host-1", c.waitForState("db", stateUnreachable).Host)
 	c.requireFailure("vm delete db", "is not stopped")
 
 	c.PartitionNode("host-1")

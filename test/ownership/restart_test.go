@@ -81,7 +81,7 @@ func TestAutomaticRestartNeedsProofThatTheVMHasEnded(t *testing.T) {
 		output, _ := c.tryLine("vm create probe --memory 1000GiB --vmm standin --host " + vm.Host)
 		return strings.Contains(output, "is disconnected")
 	})
-	require.Equal(t, stateRunning, c.GetVM("db").State)
+	c.waitForState("db", stateUnreachable)
 	require.Equal(t, guests, c.listGuestPIDs())
 
 	c.powerOffHost(vm.Host)
