@@ -138,7 +138,9 @@ type Migration struct {
 	// What would end that condition.
 	Remedy string `protobuf:"bytes,21,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	// It follows the end of the attempt. An agent restart, or an agent of an earlier release, leaves it absent.
-	DiskImpact    *DiskImpact `protobuf:"bytes,40,opt,name=disk_impact,json=diskImpact,proto3" json:"disk_impact,omitempty"`
+	DiskImpact *DiskImpact `protobuf:"bytes,40,opt,name=disk_impact,json=diskImpact,proto3" json:"disk_impact,omitempty"`
+	// It was abandoned because its VM was told to leave the destination before a quorum had the fence.
+	IsSuperseded  bool `protobuf:"varint,50,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Migration) GetDiskImpact() *DiskImpact {
 		return x.DiskImpact
 	}
 	return nil
+}
+
+func (x *Migration) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
 }
 
 type ListMigrationsRequest struct {
@@ -670,7 +679,7 @@ var File_api_v1_migration_proto protoreflect.FileDescriptor
 
 const file_api_v1_migration_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/v1/migration.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x11api/v1/page.proto\"\xc3\x06\n" +
+	"\x16api/v1/migration.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x11api/v1/page.proto\"\xe8\x06\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x13\n" +
@@ -698,7 +707,8 @@ const file_api_v1_migration_proto_rawDesc = "" +
 	"\x06reason\x18\x14 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06remedy\x18\x15 \x01(\tR\x06remedy\x129\n" +
 	"\vdisk_impact\x18( \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
-	"diskImpact\"\xa4\x02\n" +
+	"diskImpact\x12#\n" +
+	"\ris_superseded\x182 \x01(\bR\fisSuperseded\"\xa4\x02\n" +
 	"\x15ListMigrationsRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x17\n" +
 	"\avm_name\x18\x02 \x01(\tR\x06vmName\x12\x12\n" +

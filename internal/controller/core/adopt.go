@@ -213,7 +213,7 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 		Owner: h.getFacts(placeholder).GetHolder(),
 	})
 	c.attachDisks(v)
-	c.save(v.Vm)
+	c.writes.Create(v.Vm)
 	c.config.Logger.Warn("a host runs a VM that had no record; adopting it", "vm", spec.Name, "host", h.Name, "grant", report.GrantNumber)
 	v.reporters, placeholder.reporters = placeholder.reporters, nil
 	for _, reporter := range v.reporters {

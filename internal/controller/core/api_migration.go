@@ -82,7 +82,7 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 		}
 		if request.Wait && !slices.ContainsFunc(response.Attempts, func(m *apiv1.Migration) bool { return m.State == migrationCompleted }) {
 			for _, m := range response.Attempts {
-				if m.Reason == describeSupersededAttempt(m.Destination) {
+				if m.IsSuperseded {
 					return nil, status.Errorf(codes.Aborted, "the migration of VM %q was superseded: %s", request.Name, m.Reason)
 				}
 			}

@@ -27,7 +27,7 @@ func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.
 			return 0, err
 		}
 		value.IsIncomplete = request.ImportDataBytes != nil
-		return c.indexDisk(c.storage.AddDisk(value)).Id, nil
+		return c.addNewDisk(value).Id, nil
 	})
 	if err != nil {
 		return query, err

@@ -210,7 +210,7 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
 		if request.AutoRestart != nil {
-			v.edit().AutoRestart, v.edit().HadAutoRestart = *request.AutoRestart, v.HadAutoRestart || v.AutoRestart
+			v.edit().AutoRestart = *request.AutoRestart
 		}
 		return nil
 	})

@@ -147,8 +147,12 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		c.vmQueue.Push(v)
 	}
 	if a := c.attempts[result.AttemptId]; a != nil && a.Source == h.Name {
-		isNew := a.Result == nil
-		a.Result = proto.CloneOf(result)
+		// An open attempt is written when it closes, and its source repeats the result until then.
+		if isFinal(a.State) && a.Result == nil {
+			a.edit().Migration.Result = proto.CloneOf(result)
+		} else {
+			a.Result = proto.CloneOf(result)
+		}
 		// Unknown fields have no size limit, and a record that etcd refuses ends every term.
 		if a.Result.ProtoReflect().SetUnknown(nil); a.Result.Metrics != nil {
 			a.Result.Metrics.ProtoReflect().SetUnknown(nil)
@@ -158,9 +162,6 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		a.correctPause()
 		if !isFinal(a.State) {
 			return
-		}
-		if isNew {
-			c.save(a.stored)
 		}
 	}
 	c.acknowledgeResult(h, result)
@@ -217,8 +218,8 @@ func (c *Core) advanceAttempt(v *vm) {
 			c.scheduleReconcile(v, c.getUnreachableTime(h))
 		}
 	}
-	previousState := a.State
-	a.State = ownership.GetOpenState(v.Vm, a.stored, a.source.getFacts(v), isSourceSettled)
+	previousState, state := a.State, ownership.GetOpenState(v.Vm, a.stored, a.source.getFacts(v), isSourceSettled)
+	a.State = state
 	if a.State != previousState && a.isInDoubt() {
 		c.config.Logger.Warn("a VM is paused by a handoff in doubt",
 			"vm", a.VmName, "migration_id", formatID(a.Id), "state", a.State.String())
@@ -227,7 +228,7 @@ func (c *Core) advanceAttempt(v *vm) {
 			c.countLongPause(a)
 		}
 		// A new leader must show this even while the source is disconnected.
-		c.save(a.stored)
+		a.edit().Migration.State = state
 	}
 	c.updateSlot(a)
 }

@@ -92,8 +92,8 @@ func (c *Core) archiveAttempts() {
 	}
 	index, content := record.NewArchive(migrations)
 	c.archives.Add(index)
-	c.save(index)
-	c.save(content)
+	c.writes.Create(index)
+	c.writes.Create(content)
 	for _, migration := range migrations {
 		c.deleteResidentAttempt(migration.Sequence)
 	}

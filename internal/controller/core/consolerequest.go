@@ -5,6 +5,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 )
 
@@ -31,8 +32,7 @@ func (c *Core) saveConsoleRequest(v *vm, request *apiv1.ControlGuestRequest) {
 
 func (c *Core) saveConsoleResult(request *apiv1.ControlGuestRequest, result *apiv1.GuestStatus) {
 	if saved := c.getConsoleRecord(request); saved != nil && saved.ConsoleInput.AcceptedBytes == nil {
-		saved.ConsoleInput.AcceptedBytes = new(result.GetAcceptedInputBytes())
-		c.save(saved)
+		writes.Edit(c.writes, saved).ConsoleInput.AcceptedBytes = new(result.GetAcceptedInputBytes())
 		c.endGroup()
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
@@ -34,9 +35,8 @@ func (c *Core) RegisterController(name, address string, machine *nodepb.Origin) 
 		c.controllers.Set(name, known)
 	}
 	if known.IsRestored || known.Address != address || known.MachineId != machine.GetMachineId() || !slices.Equal(known.HardwareIds, machine.GetHardwareIds()) {
-		known.Address, known.MachineId, known.HardwareIds = address, machine.GetMachineId(), machine.GetHardwareIds()
-		known.IsRestored = false
-		c.save(known)
+		edited := writes.Edit(c.writes, known)
+		edited.Address, edited.MachineId, edited.HardwareIds, edited.IsRestored = address, machine.GetMachineId(), machine.GetHardwareIds(), false
 	}
 }
 

@@ -59,7 +59,7 @@ func (c *Core) checkDiskCapacity() error {
 
 // placeDisk returns the record of a new disk that has space for dataBytes.
 func (c *Core) placeDisk(name string, sizeBytes, dataBytes uint64) (*record.Disk, error) {
-	value := &record.Disk{Id: c.newID(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: c.clock.Now().UnixNano(), HasAllGrants: true}
+	value := &record.Disk{Id: c.newID(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: c.clock.Now().UnixNano()}
 	if err := c.storage.PlaceSegments(value, min(dataBytes, sizeBytes)); err != nil {
 		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
@@ -72,7 +72,14 @@ func (c *Core) createDisk(name string, sizeBytes uint64) *disk {
 	if err != nil {
 		panic(err) // An empty disk takes no space, so the result of CheckCapacity still holds.
 	}
-	return c.indexDisk(c.storage.AddDisk(value))
+	return c.addNewDisk(value)
+}
+
+// addNewDisk takes the result of placeDisk.
+func (c *Core) addNewDisk(value *record.Disk) *disk {
+	d := c.indexDisk(c.storage.AddDisk(value))
+	d.ledger.MarkCreated()
+	return d
 }
 
 func (c *Core) removeDisk(d *disk, permit grants.Permit) {

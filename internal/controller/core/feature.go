@@ -9,6 +9,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/pki"
@@ -97,7 +98,7 @@ nextFeature:
 			c.saveGuardedMembers()
 		}
 		c.enabledFeatures[f.Name] = true
-		c.save(&record.Feature{Name: f.Name})
+		c.writes.Create(&record.Feature{Name: f.Name})
 		c.config.Logger.Info("every live node supports a feature; enabling it", "feature", f.Name)
 	}
 }
@@ -122,8 +123,7 @@ func (c *Core) AdmitFeatures(node pki.Identity, features []string) error {
 func (c *Core) ConnectController(name string, features []string) {
 	c.controllerLinks[name] = controllerLink{openCount: c.controllerLinks[name].openCount + 1}
 	if known, _ := c.controllers.Get(name); !slices.Equal(known.Features, features) {
-		known.Features = features
-		c.save(known)
+		writes.Edit(c.writes, known).Features = features
 	}
 }
 

@@ -3,6 +3,7 @@ package core
 import (
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/writes"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -16,6 +17,8 @@ func newGrantManager(c *Core) *grants.Manager {
 }
 
 func (e grantsEnvironment) HasSynced() bool { return e.c.isWarm }
+
+func (e grantsEnvironment) AreRecordsWitnessed() bool { return e.c.isFeatureEnabled(feature.Records4) }
 
 func (e grantsEnvironment) AreAllVMsKnown() bool {
 	return e.c.counts.connectedHosts+e.c.counts.confirmedDownHosts >= len(e.c.hosts) && len(e.c.unknownVMs) == 0

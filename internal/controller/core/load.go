@@ -153,7 +153,7 @@ func newBoundedSet[T datedRecord](values []T, maxCount int) boundedSet[T] {
 func (s *boundedSet[T]) add(c *Core, value T) {
 	s.byID[value.GetId()] = value
 	s.byAge = append(s.byAge, value)
-	c.save(value)
+	c.writes.Create(value)
 	if len(s.byAge) > s.maxCount {
 		delete(s.byID, s.byAge[0].GetId())
 		c.writes.Delete(s.byAge[0])

@@ -106,24 +106,25 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 	case a != nil && a.Id == report.AttemptId:
 		a.stored.HasArrived = true
 	case v.Start.GetTarget().GetAttemptId() == report.AttemptId:
-		v.Start, v.StopFailure, v.RebootDeadlineUnixNs = nil, "", 0
-		c.save(v.Vm)
+		v.edit().Start, v.edit().StopFailure, v.edit().RebootDeadlineUnixNs = nil, "", 0
 	default:
 		testhook.MarkBranch("controller.corrected_owner")
 		c.config.Logger.Warn("a host runs a VM that the record placed elsewhere; correcting the record",
 			"vm", v.Spec.Name, "host", h.Name, "grant", report.GrantNumber)
-		v.Move, v.RebootDeadlineUnixNs = nil, 0
-		c.save(v.Vm)
+		v.edit().Move, v.edit().RebootDeadlineUnixNs = nil, 0
 	}
 	c.saveUEFIVariables(v, h, report)
 }
 
 // endOwner records that the owner's copy is gone. An open attempt writes the VM when it closes.
 func (c *Core) endOwner(v *vm, reason string, isLost bool) {
-	v.IsActive, v.IsLost, v.Reason = false, isLost, reason
+	stored := v.Vm
+	if v.attempt == nil {
+		stored = v.edit()
+	}
+	stored.IsActive, stored.IsLost, stored.Reason = false, isLost, reason
 	v.grants.QueueEarlySurveys()
 	if v.attempt == nil {
-		c.save(v.Vm)
 		c.reportIfLost(v, nil)
 	}
 }

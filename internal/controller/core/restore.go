@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"drainless/internal/controller/core/lifecycle"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 )
 
@@ -69,13 +70,13 @@ func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
 		return
 	}
 	c.config.Logger.Warn("a host that was confirmed down has a grant that the confirmation does not cover", "host", h.Name, "boot_id", formatID(bootID))
+	edited := writes.Edit(c.writes, h.Host)
 	if isOtherBoot {
-		h.BootId = 0 // The recorded boot has ended, and no longer keeps its successor out.
+		edited.BootId = 0 // The recorded boot has ended, and no longer keeps its successor out.
 	}
-	h.IsRemoved, h.isConfirmedInTerm = false, false
-	updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
+	edited.IsRemoved, h.isConfirmedInTerm = false, false
+	updateFlag(&edited.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
 	c.hostsByName.Set(h.Name, h)
-	c.save(h.Host)
 	c.queueHostAndVMs(h)
 }
 
@@ -86,7 +87,7 @@ func (c *Core) noteNodeTerm(nodeName string, getNode func() record.Record, term 
 	case term > max(c.config.Term, uint64(c.clock.Now().UnixMilli())):
 		c.config.Logger.Warn("a node enforces a term from the future; using it for commands", "name", nodeName, "term", term)
 		c.config.Term = term
-		c.save(getNode())
+		c.writes.Create(getNode())
 	case term > c.config.Term:
 		c.termError = fmt.Errorf("%s has followed a leader with the higher term %d, so these records may be outdated", nodeName, term)
 	}

@@ -15,11 +15,8 @@ func (c *Core) supersedeAttempt(v *vm) {
 	a := v.attempt
 	v.edit().Move, v.edit().UnfencedSources = nil, addItem(v.UnfencedSources, a.Source)
 	c.indexUnfencedSources(v)
-	c.closeAttempt(v, a, migrationAbandoned, describeSupersededAttempt(a.Destination))
-}
-
-func describeSupersededAttempt(destination string) string {
-	return "the VM has moved to " + destination + ", and was told to leave it before a storage quorum had its fence"
+	a.edit().Migration.IsSuperseded = true
+	c.closeAttempt(v, a, migrationAbandoned, "the VM has moved to "+a.Destination+", and was told to leave it before a storage quorum had its fence")
 }
 
 func (c *Core) indexUnfencedSources(v *vm) {

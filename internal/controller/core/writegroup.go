@@ -21,8 +21,8 @@ func (c *Core) saveCounterparts() {
 			v = c.vms[value.Migration.VmId]
 		}
 		if v != nil && v.attempt != nil {
-			c.save(v.Vm)
-			c.save(v.attempt.stored)
+			c.writes.Create(v.Vm)
+			c.writes.Create(v.attempt.stored)
 		}
 	}
 }

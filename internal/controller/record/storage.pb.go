@@ -52,6 +52,7 @@ type Disk struct {
 	// Set while the counter of its VM is higher than this for another cause than a grant of this disk.
 	RecordedGrantNumber *uint32 `protobuf:"varint,40,opt,name=recorded_grant_number,json=recordedGrantNumber,proto3,oneof" json:"recorded_grant_number,omitempty"`
 	// The disk was created or surveyed in this generation, so the records have every grant that is in use.
+	// It is set only in witnessed records, since others can be rolled back without a new generation.
 	HasAllGrants bool `protobuf:"varint,43,opt,name=has_all_grants,json=hasAllGrants,proto3" json:"has_all_grants,omitempty"`
 	// The record was once restored or adopted, so absent nodes may have generations above its own.
 	MayLackRecoveries bool `protobuf:"varint,42,opt,name=may_lack_recoveries,json=mayLackRecoveries,proto3" json:"may_lack_recoveries,omitempty"`

@@ -189,8 +189,6 @@ type Vm struct {
 	StopFailure string `protobuf:"bytes,62,opt,name=stop_failure,json=stopFailure,proto3" json:"stop_failure,omitempty"`
 	// That stop was a reboot, which a power-off of the guest completes until this time.
 	RebootDeadlineUnixNs int64 `protobuf:"varint,63,opt,name=reboot_deadline_unix_ns,json=rebootDeadlineUnixNs,proto3" json:"reboot_deadline_unix_ns,omitempty"`
-	// An earlier version of this record has auto_restart.
-	HadAutoRestart bool `protobuf:"varint,64,opt,name=had_auto_restart,json=hadAutoRestart,proto3" json:"had_auto_restart,omitempty"`
 	// The grant of the latest try of a cold start. It identifies the guest's boot across migrations.
 	StartGrantNumber uint32 `protobuf:"varint,70,opt,name=start_grant_number,json=startGrantNumber,proto3" json:"start_grant_number,omitempty"`
 	// The sources of superseded attempts, until a later copy holds the disks or the VM ends.
@@ -411,13 +409,6 @@ func (x *Vm) GetRebootDeadlineUnixNs() int64 {
 	return 0
 }
 
-func (x *Vm) GetHadAutoRestart() bool {
-	if x != nil {
-		return x.HadAutoRestart
-	}
-	return false
-}
-
 func (x *Vm) GetStartGrantNumber() uint32 {
 	if x != nil {
 		return x.StartGrantNumber
@@ -620,10 +611,8 @@ type StartRequest struct {
 	PresumedDownHosts []string `protobuf:"bytes,4,rep,name=presumed_down_hosts,json=presumedDownHosts,proto3" json:"presumed_down_hosts,omitempty"`
 	FailureCount      uint32   `protobuf:"varint,5,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	FailedHost        string   `protobuf:"bytes,6,opt,name=failed_host,json=failedHost,proto3" json:"failed_host,omitempty"`
-	// The highest grant on the replicas in a term in which the start was ordered. Stops up to it predate the start.
-	CoveredGrantNumber uint32 `protobuf:"varint,7,opt,name=covered_grant_number,json=coveredGrantNumber,proto3" json:"covered_grant_number,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StartRequest) Reset() {
@@ -698,13 +687,6 @@ func (x *StartRequest) GetFailedHost() string {
 	return ""
 }
 
-func (x *StartRequest) GetCoveredGrantNumber() uint32 {
-	if x != nil {
-		return x.CoveredGrantNumber
-	}
-	return 0
-}
-
 type StopRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Force       bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
@@ -713,13 +695,7 @@ type StopRequest struct {
 	// Without force: the stop is withdrawn if the guest has not shut down by then.
 	DeadlineUnixNs int64 `protobuf:"varint,4,opt,name=deadline_unix_ns,json=deadlineUnixNs,proto3" json:"deadline_unix_ns,omitempty"`
 	// A cold start follows.
-	Restart bool `protobuf:"varint,5,opt,name=restart,proto3" json:"restart,omitempty"`
-	// The highest grant on the replicas in a term in which the stop was ordered. Copies up to it predate the stop.
-	CoveredGrantNumber uint32 `protobuf:"varint,6,opt,name=covered_grant_number,json=coveredGrantNumber,proto3" json:"covered_grant_number,omitempty"`
-	// It was ordered on stale records, and no quorum has given covered_grant_number yet. It then applies to every copy.
-	CoversAllGrants bool `protobuf:"varint,7,opt,name=covers_all_grants,json=coversAllGrants,proto3" json:"covers_all_grants,omitempty"`
-	// Records from before the stop would restart the VM, so the stop ends only once a disk has its mark.
-	RequiresMark  bool `protobuf:"varint,8,opt,name=requires_mark,json=requiresMark,proto3" json:"requires_mark,omitempty"`
+	Restart       bool `protobuf:"varint,5,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,27 +761,6 @@ func (x *StopRequest) GetDeadlineUnixNs() int64 {
 func (x *StopRequest) GetRestart() bool {
 	if x != nil {
 		return x.Restart
-	}
-	return false
-}
-
-func (x *StopRequest) GetCoveredGrantNumber() uint32 {
-	if x != nil {
-		return x.CoveredGrantNumber
-	}
-	return 0
-}
-
-func (x *StopRequest) GetCoversAllGrants() bool {
-	if x != nil {
-		return x.CoversAllGrants
-	}
-	return false
-}
-
-func (x *StopRequest) GetRequiresMark() bool {
-	if x != nil {
-		return x.RequiresMark
 	}
 	return false
 }
@@ -1017,7 +972,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xd5\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xb1\n" +
 	"\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
@@ -1047,10 +1002,9 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aarrival\x18< \x01(\v2 .drainless.record.v1.WaveArrivalR\aarrival\x12*\n" +
 	"\x11has_guest_crashed\x18= \x01(\bR\x0fhasGuestCrashed\x12!\n" +
 	"\fstop_failure\x18> \x01(\tR\vstopFailure\x125\n" +
-	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12(\n" +
-	"\x10had_auto_restart\x18@ \x01(\bR\x0ehadAutoRestart\x12,\n" +
+	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12,\n" +
 	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\x12)\n" +
-	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSources\"^\n" +
+	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSourcesJ\x04\b@\x10A\"^\n" +
 	"\vWaveArrival\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
 	"\n" +
@@ -1064,7 +1018,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\tStopScope\x120\n" +
 	"\x14stopped_grant_number\x18\x01 \x01(\rR\x12stoppedGrantNumber\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x127\n" +
-	"\x18other_hosts_grant_number\x18\x03 \x01(\rR\x15otherHostsGrantNumber\"\xb9\x02\n" +
+	"\x18other_hosts_grant_number\x18\x03 \x01(\rR\x15otherHostsGrantNumber\"\x8d\x02\n" +
 	"\fStartRequest\x12%\n" +
 	"\x0erequested_host\x18\x01 \x01(\tR\rrequestedHost\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.drainless.record.v1.HolderR\x06target\x12%\n" +
@@ -1072,17 +1026,13 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x13presumed_down_hosts\x18\x04 \x03(\tR\x11presumedDownHosts\x12#\n" +
 	"\rfailure_count\x18\x05 \x01(\rR\ffailureCount\x12\x1f\n" +
 	"\vfailed_host\x18\x06 \x01(\tR\n" +
-	"failedHost\x120\n" +
-	"\x14covered_grant_number\x18\a \x01(\rR\x12coveredGrantNumber\"\xaa\x02\n" +
+	"failedHostJ\x04\b\a\x10\b\"\xad\x01\n" +
 	"\vStopRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1b\n" +
 	"\tdelete_vm\x18\x02 \x01(\bR\bdeleteVm\x12!\n" +
 	"\fdelete_disks\x18\x03 \x01(\bR\vdeleteDisks\x12(\n" +
 	"\x10deadline_unix_ns\x18\x04 \x01(\x03R\x0edeadlineUnixNs\x12\x18\n" +
-	"\arestart\x18\x05 \x01(\bR\arestart\x120\n" +
-	"\x14covered_grant_number\x18\x06 \x01(\rR\x12coveredGrantNumber\x12*\n" +
-	"\x11covers_all_grants\x18\a \x01(\bR\x0fcoversAllGrants\x12#\n" +
-	"\rrequires_mark\x18\b \x01(\bR\frequiresMark\"\xbe\x01\n" +
+	"\arestart\x18\x05 \x01(\bR\arestartJ\x04\b\x06\x10\t\"\xbe\x01\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +

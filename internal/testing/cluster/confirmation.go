@@ -53,7 +53,10 @@ func needsConfirmation(records *apiv1.Reconciliation) bool {
 	case apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES:
 		return slices.ContainsFunc(records.Witnesses, isEmpty)
 	case apiv1.RecordsState_RECORDS_STATE_UNWITNESSED:
-		return !slices.ContainsFunc(records.Witnesses, func(witness *apiv1.WitnessStatus) bool { return !isEmpty(witness) })
+		// A witness that is joining agrees, but cannot release a write.
+		return slices.ContainsFunc(records.Witnesses, isEmpty) && !slices.ContainsFunc(records.Witnesses, func(witness *apiv1.WitnessStatus) bool {
+			return witness.State == apiv1.WitnessState_WITNESS_STATE_ABSENT || witness.State == apiv1.WitnessState_WITNESS_STATE_UNRESPONSIVE
+		})
 	default:
 		return records.State == apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION
 	}

@@ -24,6 +24,8 @@ type Ledger struct {
 	// endedGrants has the entries of the record, and those of handoffs in this term.
 	endedGrants []*nodepb.EndedGrants
 	isRemoved   bool
+	// hasAllGrantsInTerm stands for HasAllGrants while the records have no witnesses.
+	hasAllGrantsInTerm bool
 	surveyState
 	alarm timers.Alarm
 }
@@ -38,7 +40,17 @@ func (m *Manager) LoadLedger(disk *segments.Disk) *Ledger {
 func (l *Ledger) editRecord() *record.Disk { return writes.Edit(l.config.Writes, l.disk.Disk) }
 
 // A leader of release e5a5bb6 sets IsRestored, and does not clear HasAllGrants.
-func (l *Ledger) isReconciled() bool { return l.disk.HasAllGrants && !l.disk.IsRestored }
+func (l *Ledger) isReconciled() bool {
+	return (l.disk.HasAllGrants || l.hasAllGrantsInTerm) && !l.disk.IsRestored
+}
+
+func (l *Ledger) setHasAllGrants(hasAllGrants bool) {
+	l.hasAllGrantsInTerm = hasAllGrants
+	writes.Set(l.config.Writes, l.disk.Disk, &l.disk.HasAllGrants, hasAllGrants && l.config.AreRecordsWitnessed())
+}
+
+// MarkCreated is for a new disk, which needs no survey.
+func (l *Ledger) MarkCreated() { l.setHasAllGrants(true) }
 
 // isRestored reports whether even a grant with a recorded number may be one that the records lack.
 func (l *Ledger) isRestored() bool {
@@ -84,13 +96,13 @@ func (l *Ledger) reserveNumber(knownNumber uint32) uint32 {
 // invalidate follows the report of a grant that the record lacks, and requires a new survey.
 func (l *Ledger) invalidate() {
 	l.surveyState = surveyState{isInvalidated: true}
-	writes.Set(l.config.Writes, l.disk.Disk, &l.disk.HasAllGrants, false)
+	l.setHasAllGrants(false)
 	l.manager.queue.Push(l)
 }
 
 // markRestored is for a grant of an earlier generation that may have the number of a recorded one.
 func (l *Ledger) markRestored() {
-	writes.Set(l.config.Writes, l.disk.Disk, &l.disk.HasAllGrants, false)
+	l.setHasAllGrants(false)
 	writes.Set(l.config.Writes, l.disk.Disk, &l.disk.IsRestored, true)
 }
 
@@ -99,8 +111,11 @@ func (l *Ledger) reconcileGrants(survey *segments.Survey) {
 	l.surveyState = surveyState{}
 	l.raiseNumber(min(survey.HighestGrantNumber, MaxReportedNumber))
 	l.disk.LimitExactState(survey.Fence.GrantNumber())
-	edited := l.editRecord()
-	edited.HasAllGrants, edited.IsRestored, edited.RecordedGrantNumber = survey.HasQuorum || l.isReconciled(), false, nil
+	l.setHasAllGrants(survey.HasQuorum || l.isReconciled())
+	if l.disk.IsRestored || l.disk.RecordedGrantNumber != nil {
+		edited := l.editRecord()
+		edited.IsRestored, edited.RecordedGrantNumber = false, nil
+	}
 }
 
 // HasGrantEnded reports whether no holder of a grant up to number can have a position that the controller lacks.

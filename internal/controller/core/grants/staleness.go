@@ -72,8 +72,8 @@ func (s *Set) savePendingConfirmation() {
 	edited.Staleness, edited.NeedsManualStart = record.Staleness_STALENESS_UNSPECIFIED, false
 	for _, l := range s.ledgers {
 		if l.disk.IsRestored {
-			editedDisk := l.editRecord()
-			editedDisk.IsRestored, editedDisk.HasAllGrants = false, false
+			l.editRecord().IsRestored = false
+			l.setHasAllGrants(false)
 		}
 	}
 }
