@@ -23,7 +23,6 @@ import (
 	"drainless/internal/store/pool"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/vmm"
-	"drainless/internal/vmm/qemu"
 )
 
 type agent struct {
@@ -97,8 +96,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 	go a.heartbeat.run(ctx)
 	a.bufferBudget = blk.NewBudget(blk.DefaultBudgetBytes)
-	config.QEMU.Precopies = &qemu.PrecopySet{}
-	defer config.QEMU.Precopies.AbortAll()
 	a.network = a.newNetworkDriver(newDriver(config))
 	a.driver = a.network
 	a.endpoint = migration.NewEndpoint(migration.Config{

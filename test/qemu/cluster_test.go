@@ -105,6 +105,12 @@ func runOnEachVersion(t *testing.T, test func(*testing.T, *testCluster), adjustm
 	}
 }
 
+func (c *testCluster) skipOlderVersionIfShort() {
+	if testing.Short() && !strings.HasSuffix(*qemuVersions, c.qemuVersion) {
+		c.t.Skip("the short form uses only the last version")
+	}
+}
+
 // setQEMU replaces the QEMU of host, or of "default", as a patch would.
 func (c *testCluster) setQEMU(host, version, extraOptions string) {
 	program, err := filepath.Abs(filepath.Join(*qemuDirectory, version, "qemu-system-x86_64"))

@@ -120,9 +120,7 @@ func TestInteractiveConsoleFollowsMigrations(t *testing.T) {
 func TestUEFIVariablesSurviveMigrationsAndColdStarts(t *testing.T) {
 	const variablePath = variableDirectory + "/Test-" + variableVendor
 	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
-		if testing.Short() && !strings.HasSuffix(*qemuVersions, c.qemuVersion) {
-			t.Skip("the short form uses only the last version")
-		}
+		c.skipOlderVersionIfShort()
 		c.runCommand("disk", "import", "root", filepath.Join(*guestDirectory, "root.img"))
 		v := c.createVM("uefi", 1, append(getLinuxFlags(""), "--firmware=uefi", "--memory=320MiB")...)
 		setVariable := func(value string) {

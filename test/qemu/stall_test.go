@@ -13,7 +13,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/testing/fault"
-	"drainless/internal/testing/knownissue"
 )
 
 // createMemoryVM returns a guest that rewrites and verifies 32 MiB without end.
@@ -40,7 +39,6 @@ func TestGuestRunsAfterItsAgentCrashesInALaterRound(t *testing.T) {
 		directory, agent := v.getDirectory(), c.GetNode("host-0")
 		id := v.runAfterFirstRound(agent.Kill)
 		if c.qemuVersion != "7.2" {
-			// The end of the migration removes the timer that could block QEMU.
 			m, err := dialMonitor(directory)
 			require.NoError(t, err)
 			waitUntil(t, "the migration has failed", func() bool { return m.getMigrationStatus(t) == "failed" })
@@ -62,10 +60,10 @@ func TestGuestRunsWhileItsAgentIsFrozenInALaterRound(t *testing.T) {
 	directory, agent := v.getDirectory(), c.GetNode("host-0")
 	defer agent.Kill()
 	v.runAfterFirstRound(func() { _ = agent.Signal(syscall.SIGSTOP) })
-	knownissue.ExpectIntermittentFailure(t, "guest-freezes-in-stalled-precopy", checkGuestKeepsRunning(directory))
+	require.NoError(t, checkGuestKeepsRunning(directory))
 }
 
-// checkGuestKeepsRunning returns an error unless QEMU still answers after its timer has synced the dirty bitmap.
+// checkGuestKeepsRunning returns an error unless QEMU still answers after the timer of auto-converge would have synced the dirty bitmap.
 func checkGuestKeepsRunning(directory string) error {
 	// That is at the second tick of 5 s at the latest. A QEMU that blocks there stays blocked.
 	const syncDelay, answerTimeout = 12 * time.Second, 10 * time.Second

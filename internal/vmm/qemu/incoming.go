@@ -13,6 +13,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/vmm/process/trace"
 )
 
 // loadTimeout bounds the write of one chunk to a QEMU that does not read.
@@ -131,7 +132,7 @@ func (i *instance) ForbidFirstStep() bool {
 	}
 	// The main thread runs `cont`. Unlike SIGSTOP, this hold survives a SIGCONT from outside
 	// before the kill. It fails if the pid is unknown, or a security module forbids it.
-	decideHold, _ := holdThread(i.threads.pid)
+	decideHold, _ := trace.HoldThread(i.threads.pid)
 	if signalProcess(i.directory, syscall.SIGSTOP) != nil {
 		decideHold(true)
 		return false

@@ -49,14 +49,13 @@ type instance struct {
 	output    *outputLog
 	// events is QEMU's second monitor, or nil.
 	events *os.File
-	// precopies, spec, nicCount, version, threads and machine are constant once Launch or Adopt has returned.
-	precopies *PrecopySet
-	spec      *apiv1.QemuSpec
-	nicCount  int
-	version   version
-	threads   processThreads
-	machine   *apiv1.QemuMachine
-	console   *consoleLog
+	// spec, nicCount, version, threads and machine are constant once Launch or Adopt has returned.
+	spec     *apiv1.QemuSpec
+	nicCount int
+	version  version
+	threads  processThreads
+	machine  *apiv1.QemuMachine
+	console  *consoleLog
 	// hasMissedDisconnect is that of vmm.Config for an adopted QEMU, or nil.
 	hasMissedDisconnect func() bool
 	// duplicateDiskSockets is that of vmm.Config, or nil.
@@ -491,6 +490,7 @@ func (i *instance) Close() error {
 		_ = i.outgoing.stream.Close()
 		i.outgoing.repairer.closeBlocks()
 		i.outgoing.markDecided()
+		i.outgoing.throttle.stop()
 	}
 	return err
 }

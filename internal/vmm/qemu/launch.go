@@ -43,7 +43,6 @@ func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, 
 	defer output.fifo.Close()
 	guest, err := m.launchMachine(ctx, config)
 	if err == nil {
-		guest.precopies = m.config.Precopies
 		if err = guest.prepareLaunch(ctx, config); err == nil {
 			return guest, nil
 		}

@@ -1,7 +1,6 @@
 package qemu
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -15,8 +14,7 @@ import (
 )
 
 // The last pages may take this share of the pause deadline. It is large, because
-// QEMU's rounds include a bitmap sync and so understate the link's rate, and each
-// of its throttling steps takes seconds.
+// QEMU's rounds include a bitmap sync and so understate the link's rate.
 const pauseBudgetDivisor = 2
 
 // Migrate implements vmm.Instance. QEMU pauses the guest by itself once little
@@ -68,8 +66,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if i.isSuspendAbort(err) && o.isPaused() {
 		err = nil
 	}
-	// The guard may resume the guest, so it ends before the pause is confirmed.
-	if err := cmp.Or(o.guard.stop(errGuardStopped), err); err != nil {
+	if err != nil {
 		return err
 	}
 	if err := beginPause(); err != nil {

@@ -58,9 +58,8 @@ type migrationInfo struct {
 	RAM    struct {
 		RemainingBytes uint64 `json:"remaining"`
 	} `json:"ram"`
-	ThrottlePercentage int    `json:"cpu-throttle-percentage"`
-	DowntimeMs         int64  `json:"downtime"`
-	ErrorDescription   string `json:"error-desc"`
+	DowntimeMs       int64  `json:"downtime"`
+	ErrorDescription string `json:"error-desc"`
 }
 
 func (i *instance) queryMigration(ctx context.Context) (info migrationInfo, err error) {
@@ -71,7 +70,8 @@ func (i *instance) queryMigration(ctx context.Context) (info migrationInfo, err 
 func (i *instance) setCapabilities(ctx context.Context) error {
 	return i.qmp.execute(ctx, "migrate-set-capabilities", object{"capabilities": []object{
 		{"capability": "events", "state": true},
-		{"capability": "auto-converge", "state": true},
+		// An earlier release has enabled it. Its timer blocks the guest while the stream is unread.
+		{"capability": "auto-converge", "state": false},
 		{"capability": "pause-before-switchover", "state": i.waitsBeforeSwitchover()},
 	}}, nil)
 }

@@ -27,7 +27,7 @@ import (
 // DefaultBinary is the default of Config.Binary.
 const DefaultBinary = "qemu-system-x86_64"
 
-// Config configures a Driver. Adopt uses only Precopies.
+// Config configures a Driver. Adopt uses none of it.
 type Config struct {
 	// Binary is the path of QEMU, or its name in PATH.
 	Binary string
@@ -39,8 +39,6 @@ type Config struct {
 	// AllowsUnsafeVMMs permits a Launch under TCG or with QEMU before 9.0. It is off because both can
 	// corrupt or lose a guest. Turn it on for tests without KVM. See journal/decisions/compatibility.md.
 	AllowsUnsafeVMMs bool
-	// Precopies may be nil.
-	Precopies *PrecopySet
 }
 
 type monitor struct{ config Config }
@@ -72,7 +70,6 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	discarded := discardStream(stream)
 	guest, err := connectInstance(ctx, config.Directory)
 	if err == nil {
-		guest.precopies = m.config.Precopies
 		if err = guest.prepareAdoption(ctx, config, discarded); err == nil {
 			return guest, nil
 		}

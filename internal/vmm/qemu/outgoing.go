@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,8 +31,6 @@ const (
 	// unlimitedBandwidth keeps QEMU's rate limiter, which sleeps for up to 100 ms,
 	// out of the pause. The agent has its own.
 	unlimitedBandwidth = 1 << 40
-	// throttleTimeout bounds the wait for auto-converge, which acts every two seconds.
-	throttleTimeout = 3 * time.Second
 )
 
 // outgoing implements precopy.Memory. Before the pause, QEMU blocks
@@ -58,25 +55,19 @@ type outgoing struct {
 	relayErr    error
 	cancelRelay context.CancelCauseFunc
 
-	// readCount counts the reads of stream that have returned bytes.
-	readCount atomic.Uint64
-
 	// optionalKinds has the optional chunk kinds that the destination loads.
 	optionalKinds []byte
 	// inputSequence is that of the last console request that was sent.
 	inputSequence uint64
 
-	hasStarted bool
-	// guard is nil until QEMU has started the migration.
-	guard         *stallGuard
+	hasStarted    bool
+	throttle      vcpuThrottle
 	downtimeLimit time.Duration
 	// nextRaiseTime is when QEMU has applied downtimeLimit.
 	nextRaiseTime time.Time
 	// consoleOffset is the end of the console log that was sent.
 	consoleOffset  uint64
 	remainingBytes atomic.Uint64
-	// isThrottleIdle is set once auto-converge has declined to throttle.
-	isThrottleIdle bool
 	// isPauseRequested is set by Instance.Pause. From then on only Resume may run the guest.
 	isPauseRequested atomic.Bool
 
@@ -140,14 +131,13 @@ func (o *outgoing) startMigration(ctx context.Context) error {
 	if err := o.sendInputRequests(); err != nil {
 		return err
 	}
-	parameters := getThrottleParameters(1)
-	parameters["downtime-limit"], parameters["max-bandwidth"] = o.downtimeLimit.Milliseconds(), unlimitedBandwidth
+	parameters := object{"downtime-limit": o.downtimeLimit.Milliseconds(), "max-bandwidth": unlimitedBandwidth}
 	if err := i.qmp.execute(ctx, "migrate-set-parameters", parameters, nil); err != nil {
 		return err
 	}
 	accessMode := os.O_RDWR
 	if i.version.isAtLeast(9, 2) {
-		// The agent's death then ends a pre-copy; see PrecopySet. It must not if canAbortInDirtyLog.
+		// The agent's death then ends a pre-copy. It must not if canAbortInDirtyLog.
 		accessMode = os.O_WRONLY
 	}
 	remote, err := os.OpenFile(o.stream.Name(), accessMode, 0)
@@ -160,13 +150,6 @@ func (o *outgoing) startMigration(ctx context.Context) error {
 		return err
 	}
 	return resizeStream(remote)
-}
-
-// getThrottleParameters make auto-converge throttle by exactly percentage once it
-// acts. QEMU has no other throttle that works with both accelerators, and does
-// not accept zero.
-func getThrottleParameters(percentage int) object {
-	return object{"cpu-throttle-initial": percentage, "cpu-throttle-increment": 99, "max-cpu-throttle": percentage}
 }
 
 func (o *outgoing) Paused() <-chan struct{} { return o.paused }
@@ -191,18 +174,13 @@ func (o *outgoing) RaisePauseThreshold(ctx context.Context) error {
 }
 
 // SendRound relays the stream until QEMU's next sync of its dirty bitmap.
-func (o *outgoing) SendRound(ctx context.Context) error {
-	_, err := o.sendRound(ctx)
-	return err
-}
-
-func (o *outgoing) sendRound(ctx context.Context) (info migrationInfo, err error) {
+func (o *outgoing) SendRound(ctx context.Context) (err error) {
+	var info migrationInfo
 	if !o.hasStarted {
 		o.hasStarted = true
 		if err := o.startMigration(ctx); err != nil {
-			return info, err
+			return err
 		}
-		o.startGuard()
 	}
 	// The first sync belongs to the setup.
 	_, startPass, _ := o.instance.migration.getState()
@@ -221,31 +199,17 @@ func (o *outgoing) sendRound(ctx context.Context) (info migrationInfo, err error
 		err = addOutput(fmt.Errorf("QEMU's migration is %s before the pause: %q", info.Status, info.ErrorDescription), o.instance.output)
 	}
 	o.remainingBytes.Store(info.RAM.RemainingBytes)
-	return info, err
+	return cmp.Or(err, o.throttle.getError())
 }
 
 func (o *outgoing) GetRemainingBytes() uint64 { return o.remainingBytes.Load() }
-
-// SetThrottle continues pre-copy until auto-converge has applied the throttle. It
-// applies none to a guest that dirties less than half of what QEMU sends.
-func (o *outgoing) SetThrottle(ctx context.Context, fraction float64) error {
-	percentage := min(max(int(math.Round(100*fraction)), 1), 99)
-	if err := o.instance.qmp.execute(ctx, "migrate-set-parameters", getThrottleParameters(percentage), nil); err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(throttleTimeout); !o.isThrottleIdle; o.isThrottleIdle = time.Now().After(deadline) {
-		if info, err := o.sendRound(ctx); err != nil || info.ThrottlePercentage >= percentage || o.isPaused() {
-			return err
-		}
-	}
-	return nil
-}
 
 // relayFinal passes on the rest of the stream from the pause on. It waits for no
 // call, because QEMU takes no command until it has written all of it.
 func (o *outgoing) relayFinal(ctx context.Context) error {
 	select {
 	case <-o.paused:
+		go o.throttle.stop()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -371,6 +335,7 @@ func (o *outgoing) end(ctx context.Context) error {
 		return nil
 	}
 	o.markDecided()
+	o.throttle.stop()
 	o.cancelRelay(nil)
 	<-o.relayed
 	o.repairer.closeBlocks()

@@ -2,11 +2,7 @@ package qemu
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/prometheus/procfs"
 
@@ -19,19 +15,18 @@ type processThreads struct {
 	vcpus realtime.Threads
 }
 
-// findThreads returns the zero value unless it has found every vCPU, as behind a wrapper that forks.
+// findThreads returns the zero value unless it has found every vCPU.
 func (i *instance) findThreads(ctx context.Context) (found processThreads) {
 	type vcpu struct {
 		ThreadID uint64 `json:"thread-id"`
 	}
 	var vcpus []vcpu
-	text, err := os.ReadFile(filepath.Join(i.directory, pidFileName))
+	pid, _, err := findGuestMemory(i.directory)
 	if err != nil || i.qmp.execute(ctx, "query-cpus-fast", nil, &vcpus) != nil {
 		return found
 	}
-	// After an error in any of these, vCPUs are missing.
-	found.pid, _ = strconv.Atoi(strings.TrimSpace(string(text)))
-	threadIDs, _ := realtime.ListThreads(found.pid)
+	found.pid = pid
+	threadIDs, _ := realtime.ListThreads(found.pid) // After an error, vCPUs are missing.
 	for _, threadID := range threadIDs {
 		if slices.Contains(vcpus, vcpu{getInnermostID(threadID)}) {
 			found.vcpus = append(found.vcpus, threadID)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/vmm/process/trace"
 )
 
 // startEchoProcess returns an instance whose process copies input to output.
@@ -33,7 +35,7 @@ func startEchoProcess(t *testing.T) (i *instance, input io.Writer, output *os.Fi
 
 func TestForbiddenFirstStepSurvivesSIGCONT(t *testing.T) {
 	i, input, output := startEchoProcess(t)
-	decide, err := holdThread(i.threads.pid)
+	decide, err := trace.HoldThread(i.threads.pid)
 	if errors.Is(err, unix.EPERM) {
 		t.Skip("ptrace is not permitted")
 	}

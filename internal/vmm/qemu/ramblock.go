@@ -135,22 +135,30 @@ func (b *ramBlock) readPages(buffer []byte, offset uint64) error {
 	return nil
 }
 
-// openGuestMemory opens the RAM of the QEMU in directory, which may be a descendant of a wrapper.
 func openGuestMemory(directory string) (*os.File, error) {
-	text, err := os.ReadFile(filepath.Join(directory, pidFileName))
+	_, path, err := findGuestMemory(directory)
 	if err != nil {
 		return nil, err
+	}
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+}
+
+// findGuestMemory returns the QEMU in directory, which may be a descendant of a wrapper, and the path of its RAM in /proc.
+func findGuestMemory(directory string) (pid int, path string, err error) {
+	text, err := os.ReadFile(filepath.Join(directory, pidFileName))
+	if err != nil {
+		return 0, "", err
 	}
 	for pids := strings.Fields(string(text)); len(pids) > 0; pids = pids[1:] {
 		pid, err := strconv.Atoi(pids[0])
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", pidFileName, err)
+			return 0, "", fmt.Errorf("%s: %w", pidFileName, err)
 		}
 		// The patterns are valid. A process or a descriptor that has ended since has no match.
 		descriptorPaths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 		for _, path := range descriptorPaths {
 			if target, _ := os.Readlink(path); strings.HasPrefix(target, memoryLinkPrefix) {
-				return os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+				return pid, path, nil
 			}
 		}
 		childrenPaths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
@@ -159,5 +167,5 @@ func openGuestMemory(directory string) (*os.File, error) {
 			pids = append(pids, strings.Fields(string(children))...)
 		}
 	}
-	return nil, fmt.Errorf("/proc shows no descriptor of the guest's memory in process %s or its descendants", strings.TrimSpace(string(text)))
+	return 0, "", fmt.Errorf("/proc shows no descriptor of the guest's memory in process %s or its descendants", strings.TrimSpace(string(text)))
 }

@@ -79,7 +79,6 @@ func (o *outgoing) getReadBuffer() []byte {
 
 // recordRead must be called with relayMutex held.
 func (o *outgoing) recordRead(stream []byte) {
-	o.readCount.Add(1)
 	o.sampleWriteTime()
 	count := countZeroPages(stream)
 	o.isMostlyZero, o.unacknowledgedZeroPages = count > 0, o.unacknowledgedZeroPages+count

@@ -10,6 +10,6 @@
 
 **Second fix.** An agent that crashed in a later round cancelled nothing. From 9.2 on, QEMU now has only the writing end of the FIFO during pre-copy, so that crash fails the migration, which also ends the throttle. It gets a reading end while it waits before its save, so it still never resumes a guest whose pause is confirmed.
 
-**Still open.** A frozen agent keeps the FIFO open, so its guest can freeze until it continues or ends. That guest's disks wait for the same time. QEMU cannot drop auto-converge during a migration, and `migrate_cancel` does not interrupt a write to a FIFO.
+**Third fix.** A frozen agent kept the FIFO open, so its guest still froze. The [throttle](../../decisions/qemu-throttle.md) no longer uses auto-converge, so the timer does not exist, and the probes of the first fix are deleted.
 
-**Tests.** `TestStalledPrecopyThatBlocksQEMUIsEnded`, `TestStoppingAgentEndsItsPrecopies` and `TestGuestRunsAfterItsAgentCrashesInALaterRound`. `TestGuestRunsWhileItsAgentIsFrozenInALaterRound` is an expected failure.
+**Tests.** `TestGuestRunsAfterItsAgentCrashesInALaterRound` and `TestGuestRunsWhileItsAgentIsFrozenInALaterRound`.

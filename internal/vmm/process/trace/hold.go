@@ -1,4 +1,5 @@
-package qemu
+// Package trace stops single threads of another process with ptrace. The kernel resumes them when their tracer exits.
+package trace
 
 import (
 	"errors"
@@ -7,23 +8,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// holdThread keeps thread threadID in a ptrace stop, which no SIGCONT ends. The stop lasts until
-// decide is called with true, the thread is killed or the agent exits. decide must be called once.
-func holdThread(threadID int) (decide func(shouldRelease bool), err error) {
+// HoldThread keeps thread threadID in a ptrace stop, which no SIGCONT ends. The stop lasts until
+// decide is called with true, the thread is killed or the caller exits. decide must be called once.
+func HoldThread(threadID int) (decide func(shouldRelease bool), err error) {
 	attached, decision := make(chan error), make(chan bool, 1)
 	go func() {
 		// Only the thread that has attached is the tracer.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := unix.PtraceSeize(threadID)
-		if err == nil {
-			_ = unix.PtraceInterrupt(threadID) // It fails only for a thread that has exited.
-		}
+		err := stopThread(threadID)
 		if attached <- err; err == nil {
 			waitForTracee(threadID, <-decision)
 		}
 	}()
 	return func(shouldRelease bool) { decision <- shouldRelease }, <-attached
+}
+
+// stopThread does not wait for the stop.
+func stopThread(threadID int) error {
+	err := unix.PtraceSeize(threadID)
+	if err == nil {
+		_ = unix.PtraceInterrupt(threadID) // It fails only for a thread that has exited.
+	}
+	return err
 }
 
 // waitForTracee returns after the detach, or after the exit, which only then reaches the tracee's parent.
