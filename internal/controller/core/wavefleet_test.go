@@ -58,7 +58,7 @@ func newRandomFleet(t *testing.T, seed uint64, hasNetworks bool) *coretest.Clust
 // The plans of these seeds pass, and whether a small host with the network finds room depends on timing.
 func TestWaveOverHostsWithDifferentNetworksFinishesIfItsPlanPasses(t *testing.T) {
 	var violation error
-	for _, seed := range []uint64{155, 333, 474, 557, 582, 642} {
+	for _, seed := range []uint64{9, 123, 184, 193, 205, 278} {
 		_, err := runPlannedWave(t, newRandomFleet(t, seed, true))
 		violation = cmp.Or(violation, err)
 	}
