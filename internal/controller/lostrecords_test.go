@@ -237,21 +237,24 @@ func TestEmptyStoreHidesNoLostRecords(t *testing.T) {
 	c.waitForSavedPositions()
 	single.kill()
 	require.NoError(t, os.RemoveAll(single.dataDirectory))
-	// Only the empty store node knows the new address, so it is admitted first.
+	// Only the empty store nodes know the new address, so they become the witnesses.
 	knownAddress := single.address
 	single.address = reserveAddress(t)
 	single.setMembers(single)
 	c.addresses = []string{single.address, knownAddress}
 	c.client = c.newClient()
-	config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleStore, "empty"), nil), Addresses: c.addresses}
 	var workers sync.WaitGroup
 	t.Cleanup(workers.Wait)
-	c.fleet.Update(func(world *simhost.World) {
-		store := world.AddStore("empty", "")
-		workers.Go(func() { _ = c.fleet.ConnectStore(c.ctx, config, store) })
-	})
+	emptyNames := []string{"empty-0", "empty-1"}
+	for _, name := range emptyNames {
+		config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleStore, name), nil), Addresses: c.addresses}
+		c.fleet.Update(func(world *simhost.World) {
+			store := world.AddStore(name, "")
+			workers.Go(func() { _ = c.fleet.ConnectStore(c.ctx, config, store) })
+		})
+	}
 	single.start()
-	c.waitForWitnesses("empty")
+	c.waitForWitnesses(emptyNames...)
 	single.kill()
 	single.address = knownAddress
 	single.restartWithMembers(single)

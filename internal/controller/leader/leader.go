@@ -48,8 +48,8 @@ type Leader struct {
 	term      *etcd.Term
 	startTime time.Time
 	// closedStatus counts the records with which the term began.
-	closedStatus    *apiv1.ClusterStatus
-	hasEmptyRecords bool
+	closedStatus   *apiv1.ClusterStatus
+	lacksWitnesses bool
 	// loaded is closed when core exists, and ended when the term is over.
 	loaded, ended chan struct{}
 	// writeQueued wakes the committer.
@@ -64,10 +64,11 @@ type Leader struct {
 	core  *core.Core
 	// revocations are those of the core once it is loaded.
 	revocations *machine.Revocations
-	// pendingGroups are the writes that no transaction has taken yet.
-	pendingGroups [][]record.Change
-	releaseQueue
-	watchers map[core.Topic]map[chan struct{}]struct{}
+	queue       witness.Queue
+	// permitCount is the number of groups up to the last one that changed a permit to reboot.
+	permitCount    uint64
+	pendingAnswers []pendingAnswer
+	watchers       map[core.Topic]map[chan struct{}]struct{}
 	sessionTable
 	tracker *witness.Tracker
 	// trackedLinks also has the links that wait for the core.
@@ -83,7 +84,7 @@ type Leader struct {
 // New returns the leader of term, which begins with records. voters is witness.Config.Voters.
 func New(name string, term *etcd.Term, records []record.Record, voters []string) *Leader {
 	l := &Leader{
-		name: name, term: term, startTime: time.Now(), closedStatus: newClosedStatus(records), hasEmptyRecords: len(records) == 0,
+		name: name, term: term, startTime: time.Now(), closedStatus: newClosedStatus(records), lacksWitnesses: len(term.GetLineage().Witnesses) == 0,
 		loaded: make(chan struct{}), ended: make(chan struct{}), writeQueued: make(chan struct{}, 1),
 		watchers: map[core.Topic]map[chan struct{}]struct{}{}, sessionTable: newSessionTable(),
 		trackedLinks: map[*gatewayLink]struct{}{}, reportedStreams: map[witness.Session]reportedStream{}, revocations: loadRevocations(records),
@@ -107,7 +108,7 @@ func (l *Leader) loadCore(ctx context.Context, config core.Config, records []rec
 	config.Sink, config.Term = sink{l}, l.term.Number
 	if onAttemptEnded := config.OnAttemptEnded; onAttemptEnded != nil {
 		// If the write is lost, the next leader ends the attempt again.
-		config.OnAttemptEnded = func(migration *apiv1.Migration) { l.runWhenWitnessed(func() { onAttemptEnded(migration) }) }
+		config.OnAttemptEnded = func(migration *apiv1.Migration) { l.queue.RunWhenWitnessed(func() { onAttemptEnded(migration) }) }
 	}
 	var loadErr error
 	err := l.runWhileRenewing(ctx, loadTimeout, func() {
@@ -257,20 +258,7 @@ func (l *Leader) takeBatch() (changes []record.Change, groupCount int) {
 	case <-l.writeQueued:
 	default:
 	}
-	batchBytes := 0
-	for _, group := range l.pendingGroups {
-		for _, change := range group {
-			batchBytes += len(change.Key) + len(change.Value)
-		}
-		if groupCount > 0 && (batchBytes > etcd.MaxBatchBytes || len(changes)+len(group) > etcd.MaxBatchChanges) {
-			break
-		}
-		changes = append(changes, group...)
-		groupCount++
-	}
-	clear(l.pendingGroups[:groupCount])
-	l.pendingGroups = l.pendingGroups[groupCount:]
-	return changes, groupCount
+	return l.queue.TakeBatch(etcd.MaxBatchBytes, etcd.MaxBatchChanges)
 }
 
 func (l *Leader) finishBatch(changeCount, groupCount int, writeCount uint64) {
@@ -281,7 +269,7 @@ func (l *Leader) finishBatch(changeCount, groupCount int, writeCount uint64) {
 	l.tracker.SetTime(time.Now())
 	l.tracker.NoteCommit()
 	if l.tracker.CheckTerm() == nil { // A new generation counts its writes from zero.
-		l.noteCommit(groupCount, writeCount)
+		l.queue.NoteCommit(groupCount, writeCount)
 	}
 	l.publishTracker()
 }
@@ -290,21 +278,20 @@ func (l *Leader) finishBatch(changeCount, groupCount int, writeCount uint64) {
 type sink struct{ *Leader }
 
 func (s sink) Write(changes []record.Change) {
-	s.pendingGroups = append(s.pendingGroups, changes)
-	if s.queuedCount++; slices.ContainsFunc(changes, changesPermit) {
-		s.permitCount = s.queuedCount
+	if s.queue.Write(changes); slices.ContainsFunc(changes, changesPermit) {
+		s.permitCount = s.queue.QueuedCount
 	}
 	signal(s.writeQueued)
 }
 
 func (s sink) SendToHost(session core.Session, command *nodepb.HostCommand) {
-	s.runWhenWitnessed(func() {
+	s.queue.RunWhenWitnessed(func() {
 		s.sendToNode(session, &relay.Envelope{Body: &relay.Envelope_HostCommand{HostCommand: command}})
 	})
 }
 
 func (s sink) SendToStore(session core.Session, command *nodepb.StoreCommand) {
-	s.runWhenWitnessed(func() {
+	s.queue.RunWhenWitnessed(func() {
 		s.sendToNode(session, &relay.Envelope{Body: &relay.Envelope_StoreCommand{StoreCommand: command}})
 	})
 }

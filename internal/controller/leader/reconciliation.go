@@ -22,7 +22,7 @@ import (
 	"drainless/internal/rpc/transport"
 )
 
-// EmptyRecordsDelay is longer than a node's wait between two connection attempts. Empty records are open
+// EmptyRecordsDelay is longer than a node's wait between two connection attempts. Records without witnesses, such as empty ones, are open
 // at once, but answer only after it, so that a wiped controller normally gives the cause and not an empty list.
 const EmptyRecordsDelay = 2500 * time.Millisecond
 
@@ -74,7 +74,7 @@ func (l *Leader) isAwaitingReports() bool {
 	case apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES, apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION:
 		return age < witness.ResponseTimeout
 	default:
-		return l.hasEmptyRecords && age < EmptyRecordsDelay && l.countReportedStreams() < minStoreCount
+		return l.lacksWitnesses && age < EmptyRecordsDelay && l.countReportedStreams() < minStoreCount
 	}
 }
 

@@ -11,24 +11,6 @@ import (
 	"drainless/internal/controller/record"
 )
 
-// releaseQueue holds each command and answer until the writes before it are committed and witnessed.
-type releaseQueue struct {
-	// These count groups. permitCount is the number up to the last one that changed a permit to reboot.
-	queuedCount, committedCount, witnessedCount, permitCount uint64
-	unwitnessedBatches                                       []committedBatch
-	deferredActions                                          []deferredAction
-	pendingAnswers                                           []pendingAnswer
-}
-
-// committedBatch says that the write writeCount of the lineage covers groupCount groups.
-type committedBatch struct{ groupCount, writeCount uint64 }
-
-// deferredAction runs, with the mutex, once groupCount groups are witnessed.
-type deferredAction struct {
-	groupCount uint64
-	run        func()
-}
-
 // pendingAnswer gets nil in result once groupCount groups are witnessed, or the cause for which they cannot be.
 type pendingAnswer struct {
 	groupCount uint64
@@ -36,40 +18,16 @@ type pendingAnswer struct {
 	result     chan<- error
 }
 
-// runWhenWitnessed runs action after every write so far. It needs the mutex.
-func (l *Leader) runWhenWitnessed(action func()) {
-	if l.witnessedCount == l.queuedCount {
-		action()
-		return
-	}
-	l.deferredActions = append(l.deferredActions, deferredAction{groupCount: l.queuedCount, run: action})
-}
-
 // queueAnswer needs the mutex. result must have a buffer.
 func (l *Leader) queueAnswer(isRead bool, result chan<- error) {
 	sink{l}.Write(nil) // A deposed leader, whose records may be old, cannot commit this.
-	l.pendingAnswers = append(l.pendingAnswers, pendingAnswer{groupCount: l.queuedCount, isRead: isRead, result: result})
-}
-
-func (q *releaseQueue) noteCommit(groupCount int, writeCount uint64) {
-	q.committedCount += uint64(groupCount)
-	if last := len(q.unwitnessedBatches) - 1; last >= 0 && q.unwitnessedBatches[last].writeCount == writeCount {
-		q.unwitnessedBatches = q.unwitnessedBatches[:last]
-	}
-	q.unwitnessedBatches = append(q.unwitnessedBatches, committedBatch{groupCount: q.committedCount, writeCount: writeCount})
+	l.pendingAnswers = append(l.pendingAnswers, pendingAnswer{groupCount: l.queue.QueuedCount, isRead: isRead, result: result})
 }
 
 // releaseWitnessedEffects needs the mutex.
 func (l *Leader) releaseWitnessedEffects() {
-	for len(l.unwitnessedBatches) > 0 && l.unwitnessedBatches[0].writeCount <= l.tracker.GetWitnessedPosition().GetWriteCount() {
-		l.witnessedCount, l.unwitnessedBatches = l.unwitnessedBatches[0].groupCount, l.unwitnessedBatches[1:]
-	}
-	for len(l.deferredActions) > 0 && l.deferredActions[0].groupCount <= l.witnessedCount {
-		l.deferredActions[0].run()
-		l.deferredActions[0].run = nil
-		l.deferredActions = l.deferredActions[1:]
-	}
-	for len(l.pendingAnswers) > 0 && l.pendingAnswers[0].groupCount <= l.witnessedCount {
+	l.queue.ReleaseActions(l.tracker.GetWitnessedPosition().GetWriteCount())
+	for len(l.pendingAnswers) > 0 && l.pendingAnswers[0].groupCount <= l.queue.WitnessedCount {
 		l.pendingAnswers[0].result <- nil
 		l.pendingAnswers = l.pendingAnswers[1:]
 	}
@@ -82,9 +40,9 @@ func (l *Leader) releaseWitnessedEffects() {
 // a machine safe whose permit no witness has. It reports whether it has answered.
 func (l *Leader) answerWithoutWitness(answer pendingAnswer) bool {
 	switch {
-	case answer.groupCount > l.committedCount:
+	case answer.groupCount > l.queue.CommittedCount:
 		return false
-	case answer.isRead && l.permitCount <= l.witnessedCount:
+	case answer.isRead && l.permitCount <= l.queue.WitnessedCount:
 		answer.result <- nil
 	default:
 		answer.result <- status.Error(codes.Unavailable, l.tracker.Describe().Cause)

@@ -22,6 +22,7 @@ import (
 
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
+	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -166,6 +167,7 @@ func (t *Tracker) settle() {
 	}
 	witnesses := t.lineage.Witnesses
 	isContinuous := t.hasContinuousMajority() && !slices.ContainsFunc(witnesses, t.hasDisagreed)
+	isContinuous = isContinuous || testhook.IsMutated(testhook.OpenOnOneWitness) && slices.ContainsFunc(witnesses, t.isAgreeing)
 	if t.phase == phaseClosed && (isContinuous || countFunc(witnesses, t.isAgreeing) == len(witnesses)) {
 		t.phase = phaseOpening
 		t.editLineage() // This write gives the term a position.
@@ -191,7 +193,7 @@ func (t *Tracker) hasContinuousMajority() bool {
 
 // findWitnessedCount returns the highest write count that the snapshot of no single machine can take from the records unnoticed.
 func (t *Tracker) findWitnessedCount() (highestCount uint64) {
-	if len(t.lineage.Witnesses) == 0 {
+	if len(t.lineage.Witnesses) == 0 || testhook.IsMutated(testhook.ReleaseWithoutWitness) {
 		return t.committed.WriteCount
 	}
 	for _, first := range t.lineage.Witnesses {

@@ -10,3 +10,9 @@ const (
 	RetireFormerIncarnations Mutation = "retire-former-incarnations"
 	IgnoreMissingMount       Mutation = "ignore-missing-mount"
 )
+
+// The mutations of the rules for the witnesses of the controllers' records.
+const (
+	ReleaseWithoutWitness Mutation = "release-without-witness"
+	OpenOnOneWitness      Mutation = "open-on-one-witness"
+)

@@ -4,14 +4,15 @@ package simulation
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
+	"drainless/internal/controller/witness"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/storetest"
 )
@@ -25,21 +26,33 @@ const (
 	retainedCommandCount = 32
 )
 
-// controller runs the production core over a simulated etcd. It is the core's Sink.
+// controller runs the production core and witness.Tracker over a simulated etcd. It is the core's Sink.
 type controller struct {
 	*world
-	// core is nil while there is no leader.
-	core *core.Core
-	term uint64
-	etcd map[string][]byte
-	// effects wait, in order, for etcd to commit the writes among them.
-	effects []func()
+	recordState
+	// term is nil while there is no leader, and core also while its records are closed.
+	term       *leaderTerm
+	core       *core.Core
+	termNumber uint64
 	// sessions are the open streams of the current leader, and connected has the
-	// stream of each node that the core knows.
+	// stream of each node whose Hello it has accepted.
 	sessions      []*session
 	connected     map[string]*session
 	lastSessionID core.Session
 	sentCommands  []sentCommand
+}
+
+// leaderTerm is what a leader has besides its core.
+type leaderTerm struct {
+	records []record.Record
+	tracker *witness.Tracker
+	queue   witness.Queue
+	// batchIDsByWriteCount has the last of etcdState.batchIDs at each position of this term.
+	batchIDsByWriteCount map[uint64]int
+	// commit applies the transaction that is in flight, and is otherwise nil.
+	commit func()
+	// heldInputs are those of the nodes while the records are closed.
+	heldInputs []func(*core.Core)
 }
 
 type sentCommand struct {
@@ -50,7 +63,7 @@ type sentCommand struct {
 // session is an ordered stream between a node and one leader.
 type session struct {
 	controller *controller
-	leader     *core.Core
+	term       *leaderTerm
 	id         core.Session
 	name       string
 	isClosed   bool
@@ -64,47 +77,79 @@ type session struct {
 
 // start elects a leader, which knows only what etcd has.
 func (c *controller) start() {
-	if c.core != nil {
-		return
-	}
-	if c.etcd == nil {
-		c.etcd = map[string][]byte{}
-	}
-	var records []record.Record
-	for _, key := range slices.Sorted(maps.Keys(c.etcd)) {
-		value, err := record.Decode(key, c.etcd[key])
-		if !c.checkError("decode a record of the controller", err) {
-			return
-		}
-		records = append(records, value)
-	}
-	c.term++
-	leader, err := core.New(core.Config{
-		Features: feature.List(), Term: c.term,
-		Sink: c, Random: c.Random, Signer: storetest.Sign, Verifier: storetest.Verify,
-		ValidateSpec: func(*apiv1.VmSpec) error { return nil }, Logger: slog.New(slog.DiscardHandler),
-		StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 6, ArchiveSize: 1,
-	}, records, c.getWallTime())
-	if !c.checkError("load the controller's records", err) {
+	if c.term != nil {
 		return
 	}
 	c.recordEvent("controller starts")
-	c.core, c.connected = leader, map[string]*session{}
-	var tick func()
-	tick = func() {
-		if c.core == leader {
-			c.applyInput(func(*core.Core) {})
-			c.Schedule(controllerTickInterval, tick)
-		}
+	t := &leaderTerm{records: c.startLineage(), batchIDsByWriteCount: map[uint64]int{}}
+	config := witness.Config{Lineage: c.etcd.leadership.Lineage, Random: c.Random}
+	if !c.profile.hasExternalEtcd {
+		config.Voters = voterNames
 	}
-	tick()
+	c.term, c.connected, t.tracker = t, map[string]*session{}, witness.New(config, c.getWallTime())
+	t.queue.Write(nil)
+	c.updateTracker(func(tracker *witness.Tracker) {
+		for _, name := range voterNames {
+			tracker.NoteController(witness.Controller{Name: name, MachineID: c.getOrigin(name).MachineId, FollowedPosition: c.followedPosition})
+		}
+	})
+	c.runTick(t, 0)
 }
 
-// crash ends the leader after a random prefix of its pending writes and commands.
+func (c *controller) runTick(t *leaderTerm, tickCount time.Duration) {
+	if c.term != t {
+		return
+	}
+	c.Schedule(controllerTickInterval, func() { c.runTick(t, tickCount+1) })
+	c.applyInput(func(leader *core.Core) {
+		c.updateTracker(func(tracker *witness.Tracker) { tracker.UpdateWitnesses(leader.CanStoreWitness) })
+	})
+	if (tickCount+1)%(nodelink.HeartbeatInterval/controllerTickInterval) == 0 {
+		c.sendPositions()
+		c.giveUpStoresAfterRestore()
+	}
+	if tickCount%2 == 1 {
+		c.reconcileRecords()
+	}
+	c.waves.advanceWave()
+}
+
+func (c *controller) loadCore() {
+	leader, err := core.New(core.Config{
+		Features: feature.List(), Term: c.termNumber,
+		Sink: c, Random: c.Random, Signer: storetest.Sign, Verifier: storetest.Verify,
+		ValidateSpec: func(*apiv1.VmSpec) error { return nil }, Logger: slog.New(slog.DiscardHandler),
+		StoreDeadAfter: storeDeadAfter, MaxRebuilds: 4, MigrationHistory: 6, ArchiveSize: 1,
+	}, c.term.records, c.getWallTime())
+	if !c.checkError("load the controller's records", err) {
+		return
+	}
+	c.recordEvent("the records open")
+	c.core, c.waves.isActive = leader, c.profile.hasWaves
+	leader.Start(c.getWallTime())
+	for _, input := range c.term.heldInputs {
+		c.applyInput(input)
+	}
+}
+
+// crash ends the leader, whose transaction in flight may still commit.
 func (c *controller) crash() {
-	c.runEffects(c.Random.IntN(len(c.effects) + 1))
-	c.core, c.effects = nil, nil
+	if c.term.commit != nil && c.DrawChance(0.5) {
+		c.term.commit()
+	}
+	c.term, c.core = nil, nil
 	c.closeSessions(func(*session) bool { return true })
+}
+
+// takesCalls reports whether the leader would admit a call that changes something.
+func (c *controller) takesCalls() bool {
+	return c.core != nil && c.term.tracker.GetState() == apiv1.RecordsState_RECORDS_STATE_OPEN
+}
+
+// answerCall runs answer when the caller of the last call would get it, if ever.
+func (c *controller) answerCall(answer func()) {
+	c.Write(nil)
+	c.term.queue.RunWhenWitnessed(answer)
 }
 
 // applyInput gives the leader, if there is one, an input at the current time.
@@ -116,34 +161,21 @@ func (c *controller) applyInput(input func(*core.Core)) {
 	}
 }
 
-func (c *controller) queueEffect(effect func()) {
-	if c.effects = append(c.effects, effect); len(c.effects) > 1 {
-		return
+// applyNodeInput is applyInput for a node, whose gateway keeps its state while the records are closed.
+func (c *controller) applyNodeInput(input func(*core.Core)) {
+	if c.core == nil {
+		c.term.heldInputs = append(c.term.heldInputs, input)
 	}
-	leader := c.core
-	c.Schedule(c.DrawDuration(0, maxEtcdDelay), func() {
-		if c.core == leader {
-			c.runEffects(len(c.effects))
-		}
-	})
-}
-
-func (c *controller) runEffects(effectCount int) {
-	for _, effect := range c.effects[:effectCount] {
-		effect()
-	}
-	c.effects = slices.Delete(c.effects, 0, effectCount)
+	c.applyInput(input)
 }
 
 // Write implements core.Sink.
 func (c *controller) Write(changes []record.Change) {
-	c.queueEffect(func() {
-		for _, change := range changes {
-			if change.Value == nil {
-				delete(c.etcd, change.Key)
-			} else {
-				c.etcd[change.Key] = change.Value
-			}
+	t := c.term
+	t.queue.Write(changes)
+	c.Schedule(0, func() {
+		if c.term == t {
+			c.scheduleCommit()
 		}
 	})
 }
@@ -151,8 +183,8 @@ func (c *controller) Write(changes []record.Change) {
 // SendToHost implements core.Sink. A command that has left still arrives after
 // its stream has ended, as one of a deposed leader would.
 func (c *controller) SendToHost(id core.Session, command *nodepb.HostCommand) {
-	c.queueEffect(func() {
-		s := c.findSession(id)
+	c.term.queue.RunWhenWitnessed(func() {
+		s := c.findSession(uint64(id))
 		if s == nil {
 			return
 		}
@@ -163,8 +195,8 @@ func (c *controller) SendToHost(id core.Session, command *nodepb.HostCommand) {
 
 // SendToStore implements core.Sink.
 func (c *controller) SendToStore(id core.Session, command *nodepb.StoreCommand) {
-	c.queueEffect(func() {
-		if s := c.findSession(id); s != nil {
+	c.term.queue.RunWhenWitnessed(func() {
+		if s := c.findSession(uint64(id)); s != nil {
 			s.sendOrdered(&s.downlinkTime, func() { s.store.handleCommand(s, command) })
 		}
 	})
@@ -173,8 +205,8 @@ func (c *controller) SendToStore(id core.Session, command *nodepb.StoreCommand) 
 // Notify implements core.Sink.
 func (c *controller) Notify(core.Topic) {}
 
-func (c *controller) findSession(id core.Session) *session {
-	if index := slices.IndexFunc(c.sessions, func(s *session) bool { return s.id == id }); index >= 0 {
+func (c *controller) findSession(id uint64) *session {
+	if index := slices.IndexFunc(c.sessions, func(s *session) bool { return uint64(s.id) == id }); index >= 0 {
 		return c.sessions[index]
 	}
 	return nil
@@ -182,11 +214,11 @@ func (c *controller) findSession(id core.Session) *session {
 
 // openSession returns nil if the node cannot reach a leader.
 func (c *controller) openSession(name string) *session {
-	if c.core == nil || !c.network.canConnect(name, controllerName) {
+	if c.term == nil || !c.network.canConnect(name, controllerName) {
 		return nil
 	}
 	c.lastSessionID++
-	s := &session{controller: c, leader: c.core, id: c.lastSessionID, name: name}
+	s := &session{controller: c, term: c.term, id: c.lastSessionID, name: name}
 	c.sessions = append(c.sessions, s)
 	return s
 }
@@ -216,14 +248,23 @@ func (s *session) sendOrdered(arrivalTime *time.Duration, deliver func()) {
 	c.Schedule(*arrivalTime-c.Now(), deliver)
 }
 
-// sendHello makes s the node's stream, unless a later one has overtaken it.
-func (s *session) sendHello(connect func(*core.Core)) {
+// sendHello makes s the node's stream, unless a later one has overtaken it or the records refuse report.
+func (s *session) sendHello(report *witness.Report, connect func(*core.Core)) {
 	c := s.controller
 	s.sendOrdered(&s.uplinkTime, func() {
-		if current := c.connected[s.name]; c.core == s.leader && s.isOpen() && (current == nil || current.id < s.id) {
-			c.connected[s.name] = s
-			c.applyInput(connect)
+		if current := c.connected[s.name]; c.term != s.term || !s.isOpen() || current != nil && current.id > s.id {
+			return
 		}
+		var err error
+		c.updateTracker(func(tracker *witness.Tracker) { err = tracker.Connect(witness.Session(s.id), s.name, report) })
+		if err != nil {
+			c.recordEvent("%v", err)
+			c.incrementCount("records.refused-node")
+			s.close()
+			return
+		}
+		c.connected[s.name] = s
+		c.applyNodeInput(connect)
 	})
 }
 
@@ -235,8 +276,8 @@ func (s *session) sendToLeader(input func(*core.Core)) {
 }
 
 func (s *session) deliverInput(input func(*core.Core)) {
-	if c := s.controller; c.core == s.leader && c.connected[s.name] == s {
-		c.applyInput(input)
+	if c := s.controller; c.term == s.term && c.connected[s.name] == s {
+		c.applyNodeInput(input)
 	}
 }
 
@@ -250,8 +291,15 @@ func (s *session) close() {
 	s.isClosed = true
 	c.sessions = slices.DeleteFunc(c.sessions, func(other *session) bool { return other == s })
 	c.Schedule(max(s.uplinkTime-c.Now(), c.DrawDuration(0, storetest.LinkTimeout)), func() {
-		s.deliverInput(func(leader *core.Core) {
-			delete(c.connected, s.name)
+		if c.term != s.term {
+			return
+		}
+		c.updateTracker(func(tracker *witness.Tracker) { tracker.Disconnect(witness.Session(s.id)) })
+		if c.connected[s.name] != s {
+			return
+		}
+		delete(c.connected, s.name)
+		c.applyNodeInput(func(leader *core.Core) {
 			if s.agent != nil {
 				leader.DisconnectHost(s.name)
 			} else {

@@ -52,7 +52,12 @@ func (w *world) recoverDisk() {
 	}
 	survivor.Start()
 
-	w.waitUntil("the disk is recovered", func() bool { return w.confirmRecovery(survivor) })
+	w.waitUntil("the disk is recovered", func() bool {
+		if cuts != nil {
+			w.confirmDown(previous.host) // A confirmation of the records withdraws the earlier one.
+		}
+		return w.confirmRecovery(survivor)
+	})
 	w.oracle.endBoot(previousBoot)
 	w.oracle.sectors = survivingSectors
 	for index := range survivingBlocks {
@@ -95,6 +100,9 @@ func (w *world) revokeVote(node *storetest.Node) {
 
 // confirmRecovery reads the plan and confirms it. It reports whether the plan was applied.
 func (w *world) confirmRecovery(survivor *storetest.Node) bool {
+	if !w.controller.takesCalls() {
+		return false
+	}
 	request := &apiv1.RecoverDiskRequest{Name: w.getVM().Spec.Disks[0].Name, Survivors: []string{survivor.Name}}
 	request.ConfirmationCode = w.requestRecovery(request).GetConfirmationCode()
 	return request.ConfirmationCode != "" && w.requestRecovery(request).GetIsApplied()
@@ -103,11 +111,15 @@ func (w *world) confirmRecovery(survivor *storetest.Node) bool {
 // requestRecovery returns nil if the controller refuses.
 func (w *world) requestRecovery(request *apiv1.RecoverDiskRequest) (plan *apiv1.RecoveryPlan) {
 	var query core.Query[*apiv1.RecoveryPlan]
+	term := w.controller.term
 	if w.callAPI("recover the disk", func(leader *core.Core) (err error) {
 		query, err = leader.RecoverDisk(request)
 		return err
 	}) {
 		w.waitUntil("the controller has a recovery plan", func() bool {
+			if w.controller.term != term {
+				return true
+			}
 			result, isReady, err := query.Poll()
 			if isReady && err == nil {
 				plan = result
@@ -116,6 +128,10 @@ func (w *world) requestRecovery(request *apiv1.RecoverDiskRequest) (plan *apiv1.
 			}
 			return isReady || err != nil
 		})
+		w.waitUntil("the answer is released", func() bool { return w.controller.term != term || !w.controller.hasPendingWrites() })
+	}
+	if w.controller.term != term {
+		return nil
 	}
 	return plan
 }

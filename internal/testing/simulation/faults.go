@@ -55,6 +55,8 @@ func init() {
 		{name: "fault.short-rollback", inject: (*world).armShortRollback, isDeferred: true},
 		{name: "fault.minority-write", inject: (*world).strandWrites},
 		{name: "fault.controller-crash", inject: (*world).crashController},
+		{name: "fault.controller-restart", inject: (*world).restartControllers},
+		{name: "fault.silent-witness", inject: (*world).silenceWitnesses},
 		{name: "fault.etcd-restore", inject: (*world).restoreEtcd},
 		{name: "fault.stale-command", inject: (*world).repeatCommand},
 		{name: "fault.operator", inject: (*world).interruptAsOperator},
@@ -202,7 +204,7 @@ func (w *world) killGuest(h *host) bool {
 // during a rollback of a store, whose lost fence would let that host verify the store.
 func (w *world) confirmDownWrongly() bool {
 	h := w.drawHost()
-	if !h.isPoweredOn() || w.controller.core == nil || w.faults.hasStoreRollback {
+	if !h.isPoweredOn() || !w.controller.takesCalls() || w.faults.hasStoreRollback {
 		return false
 	}
 	w.permitGuestLoss()
@@ -236,7 +238,7 @@ func (w *world) killRunningGuest() {
 }
 
 func (w *world) crashController() bool {
-	if w.controller.core == nil {
+	if w.controller.term == nil {
 		return false
 	}
 	w.controller.crash()

@@ -16,8 +16,10 @@ import (
 	"drainless/internal/agent/lifecycle"
 	"drainless/internal/agent/migration"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/witness"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/storetest"
 )
@@ -52,6 +54,7 @@ type agent struct {
 	thawTime  time.Duration
 	storeHost *storetest.Host
 	session   *session
+	position  nodelink.PositionTracker
 	// machine is nil until this boot of the host has seen the VM.
 	machine      *handoff.Machine
 	instanceHost *lifecycle.Host
@@ -216,11 +219,11 @@ func (a *agent) connect() {
 	}
 	s := a.session
 	s.agent = a
-	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: a.host.bootID, HandoffAddress: a.host.name, MemoryBytes: 1 << 30, CpuCount: 1}
+	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: a.host.bootID, HandoffAddress: a.host.name, MemoryBytes: 1 << 30, CpuCount: 1, Origin: a.world.getOrigin(s.name)}
 	if a.machine != nil {
 		a.machine.AddToHello(hello)
 	}
-	s.sendHello(func(leader *core.Core) { leader.ConnectHost(s.name, controllerName, s.id, hello) })
+	s.sendHello(&witness.Report{Position: a.position.GetPosition(), HasData: len(hello.Copies) > 0}, func(leader *core.Core) { leader.ConnectHost(s.name, controllerName, s.id, hello) })
 }
 
 func (a *agent) sendToController(s *session, message *nodepb.HostMessage) {
@@ -238,6 +241,10 @@ func (a *agent) handleCommand(s *session, command *nodepb.HostCommand) {
 	reply := handoff.NewReplySender(command, func(message *nodepb.HostMessage) { a.sendToController(s, message) })
 	if vmID, execute := lifecycle.BindCommand(a.host.name, command, reply); execute != nil {
 		execute(a.getMachine(vmID))
+		return
+	}
+	if command.GetCheckHealth() != nil {
+		reply(handoff.NewReply(nil))
 		return
 	}
 	a.world.reportViolation(Internal, "the simulated agent does not support the command %v", command)

@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -104,7 +103,7 @@ func (w *world) rollBackSource() bool {
 	slots := w.Random.Perm(vdisk.ReplicaCount)
 	getVoter := func(index int) *storetest.Node { return w.GetNode(config.Members[slots[index]].Node) }
 	lagging, rolledBack, removed := getVoter(0), getVoter(1), getVoter(2)
-	if !config.IsJoint() && w.DrawChance(0.25) {
+	if !config.IsJoint() && (w.DrawChance(0.25) || w.profile.rollsBackOnlyCopiedSources) {
 		return w.rollBackCopiedSource(rolledBack, removed)
 	}
 	w.takeStoreSnapshot(rolledBack)
@@ -165,24 +164,16 @@ func (w *world) restoreEtcd() bool {
 	return w.restoreEtcdBackup()
 }
 
-// backUpEtcd refuses while the records may have an operator's order to stop or
-// discard the guest, which a restore would repeat.
-func (w *world) backUpEtcd() bool {
-	if w.faults.mayLoseGuest || slices.ContainsFunc(w.hosts, w.mayBeConfirmedDown) {
-		return false
-	}
-	w.faults.etcdBackup = maps.Clone(w.controller.etcd)
-	return true
-}
+func (w *world) backUpEtcd() { w.faults.etcdBackup = w.controller.etcd.clone() }
 
 func (w *world) restoreEtcdBackup() bool {
 	f := &w.faults
 	// The controller may be the only witness of a rollback.
-	if f.etcdBackup == nil || f.hasStoreRollback || !w.crashController() {
+	if f.etcdBackup == nil || f.hasStoreRollback {
 		return false
 	}
-	w.recordEvent("etcd is restored")
-	w.controller.etcd, f.etcdBackup, f.hasEtcdRestore = f.etcdBackup, nil, true
+	w.restoreControllers(f.etcdBackup)
+	f.etcdBackup = nil
 	return true
 }
 
@@ -190,7 +181,7 @@ func (w *world) restoreEtcdBackup() bool {
 // of its commands trigger interruptRemoval.
 func (w *world) restoreDuringRemoval() bool {
 	const duration = 500 * time.Millisecond
-	if len(w.Nodes) == vdisk.ReplicaCount || !w.backUpEtcd() || !w.removeStore() {
+	if w.backUpEtcd(); !w.removeStore() {
 		return false
 	}
 	for _, h := range w.hosts {
@@ -213,7 +204,12 @@ func (w *world) interruptRemoval(receiver string, isNewConfig bool) {
 	duration := w.DrawDuration(0, time.Second)
 	w.network.cutRoute(receiver, "", duration)
 	w.controller.start()
-	w.scheduleFault(maxRedialDelay+2*replica.TickInterval, func() {
+	w.scheduleFault(maxRedialDelay, func() {
+		if w.controller.term != nil && !w.waves.hasOpenHook() {
+			w.confirmRecords()
+		}
+	})
+	w.scheduleFault(2*maxRedialDelay+2*replica.TickInterval, func() {
 		w.removeNode(drawChoice(w.Scheduler, w.GetNode(receiver), w.drawStore()))
 	})
 }
@@ -223,10 +219,20 @@ func (w *world) interruptRemoval(receiver string, isNewConfig bool) {
 func (w *world) settleStores() {
 	f := &w.faults
 	if f.hasRemoval || f.hasEtcdRestore {
-		w.waitUntil("a leader is elected", func() bool { return w.controller.core != nil })
-		for _, node := range w.Nodes {
-			w.addNode(node)
-		}
+		w.waitUntil("every store node is added", func() bool {
+			if w.controller.hasPendingWrites() || !w.controller.takesCalls() {
+				return false
+			}
+			stores, _ := w.controller.core.ListStores(&apiv1.ListStoresRequest{}) // The request is valid.
+			isDone := true
+			for _, store := range stores.Stores {
+				if store.State == apiv1.StoreState_STORE_STATE_REMOVING || store.State == apiv1.StoreState_STORE_STATE_REMOVED {
+					isDone = false
+					w.addNode(w.GetNode(store.Name))
+				}
+			}
+			return isDone
+		})
 	}
 	destroyed := f.destroyedNode
 	if destroyed == nil {

@@ -35,6 +35,11 @@ func isolateRemovedSource(p *profile) {
 	p.isolatesRemovedSource = true
 }
 
+func rollBackCopiedSources(p *profile) {
+	useFiveStores(p)
+	p.rollsBackOnlyCopiedSources, p.hasWaves = true, false
+}
+
 func useDiskRecovery(p *profile) {
 	p.hasDiskRecovery, p.hasTwoSegments, p.hasCorruption = true, false, false
 }
@@ -91,7 +96,7 @@ var detections = map[testhook.Mutation]detection{
 	testhook.DropConsensus:            {Membership, []string{"restore-during-removal"}, useFiveStores},
 	testhook.DropAcceptedSuccessor:    {Membership, []string{"restore-during-removal"}, useFiveStores},
 	testhook.DropOwnerWitness:         {Membership, []string{"source-rollback"}, isolateRemovedSource},
-	testhook.DropLearnerWitness:       {Membership, []string{"source-rollback"}, useFiveStores},
+	testhook.DropLearnerWitness:       {Membership, []string{"source-rollback"}, rollBackCopiedSources},
 	testhook.DropOwnerPositions:       {Durability, []string{"source-rollback"}, useFiveStores},
 	testhook.DropVerification:         {Durability, []string{"short-rollback"}, func(p *profile) { p.hasCorruption, p.maxSealCount = false, 0 }},
 	testhook.DropCopyFilter:           {Durability, []string{"voided-copy"}, useFiveStores},
@@ -102,6 +107,9 @@ var detections = map[testhook.Mutation]detection{
 	testhook.BelieveLateHello:         {Liveness, []string{"late-hello"}, nil},
 	testhook.RetireFormerIncarnations: {Liveness, []string{"missing-mount"}, nil},
 	testhook.IgnoreMissingMount:       {Liveness, []string{"missing-mount"}, nil},
+
+	testhook.ReleaseWithoutWitness: {CurrentRecords, []string{"silent-witness"}, nil},
+	testhook.OpenOnOneWitness:      {CurrentRecords, []string{"silent-witness"}, nil},
 
 	testhook.ForwardWithoutQuorum:    {Durability, forwardingFaults, useForwarding},
 	testhook.ForwardOverlappingWrite: {Durability, forwardingFaults, useForwarding},

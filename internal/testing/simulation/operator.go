@@ -31,7 +31,12 @@ func (w *world) runHandoffs() {
 			if w.result.Counts["handoff"] > handoffCount {
 				return true
 			}
-			if w.isMigratable() {
+			if !w.isMigratable() {
+				return false
+			}
+			if w.profile.hasWaves && !w.waves.isActive && w.DrawChance(waveProbability) {
+				w.waves.startWave()
+			} else if !w.waves.isActive || w.DrawChance(0.1) {
 				w.migrateVM()
 			}
 			return false
@@ -56,7 +61,7 @@ func (w *world) waitUntil(condition string, check func() bool) {
 	deadline := w.Now() + livenessTimeout
 	for interval := time.Millisecond; !w.hasFailed() && !check(); interval = min(interval*3/2, maxPollInterval) {
 		if w.Now() > deadline {
-			w.reportViolation(Liveness, "timeout until %s; leak: %q; VM: %v%s", condition, w.findLeak(), w.findVM(), w.describeStores())
+			w.reportViolation(Liveness, "timeout until %s; leak: %q; VM: %v%s", condition, w.findLeak(), w.findVM(), w.describeStores()+"\nrecords: "+w.describeRecords())
 		}
 		w.RunUntil(interval, w.hasFailed)
 		w.members.checkQuorums()
@@ -66,6 +71,9 @@ func (w *world) waitUntil(condition string, check func() bool) {
 
 // callAPI reports whether a leader accepted the call.
 func (w *world) callAPI(description string, call func(*core.Core) error) (isAccepted bool) {
+	if !w.controller.takesCalls() {
+		return false
+	}
 	w.controller.applyInput(func(leader *core.Core) {
 		err := call(leader)
 		w.recordEvent("operator: %s: error %v", description, err)
@@ -119,11 +127,6 @@ func (w *world) confirmDown(h *host) {
 		_, err := leader.ConfirmHostDown(&apiv1.ConfirmHostDownRequest{Name: h.name})
 		return err
 	})
-}
-
-// mayBeConfirmedDown reports whether etcd might record h as confirmed down.
-func (w *world) mayBeConfirmedDown(h *host) bool {
-	return w.controller.core == nil || w.controller.connected[h.name] == nil || len(w.controller.effects) > 0
 }
 
 // isMigratable reports whether the controller shows a running VM without a
@@ -189,6 +192,7 @@ func (w *world) settleCluster(isFinal bool) {
 	for _, h := range w.hosts {
 		h.crashCountdown = 0
 	}
+	w.waves.endTime = 0
 	w.settleStores()
 	if f.hasWrongConfirmation {
 		// A delayed command of the wrongly informed leader can still end a guest.
@@ -255,9 +259,11 @@ func (w *world) findLeak() string {
 	switch {
 	case len(w.network.cuts) > 0 || len(w.streams) > 0 || w.faults.lastingCount > 0:
 		return "a partition, a stream or a store's fault remains"
+	case w.waves.isActive:
+		return "a wave or a cordon remains"
 	case !w.isFullyReplicated():
 		return "a segment has fewer than three voters"
-	case w.getVM().Host != running.host.name || len(w.controller.effects) > 0:
+	case w.getVM().Host != running.host.name || w.controller.hasPendingWrites():
 		return "the controller's record is not that the VM runs on " + running.host.name
 	}
 	for _, h := range w.hosts {

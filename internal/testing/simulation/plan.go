@@ -69,11 +69,10 @@ type faultState struct {
 	// membershipFaultBudget bounds the faults that the steps of moves trigger, since those cause further moves.
 	membershipFaultBudget int
 
-	storeSnapshot            *engine.MemoryFileSystem
-	storeSnapshotNode        *storetest.Node
-	storeSnapshotIncarnation uint64
-	storeSnapshotBoot        int
-	etcdBackup               map[string][]byte
+	storeSnapshot     *engine.MemoryFileSystem
+	storeSnapshotNode *storetest.Node
+	storeSnapshotBoot int
+	etcdBackup        *etcdState
 }
 
 func getMessagePhase(kind handoff.Kind) phase {

@@ -40,12 +40,16 @@ type profile struct {
 	hasDiskRecovery bool
 	// hasAutoRestart makes the controller restart a lost VM, and hasRestoreAcrossStop ends the run with restoreAcrossStop.
 	hasAutoRestart, hasRestoreAcrossStop bool
+	// sharesMachines puts the host, the store node and the controller of each index on one machine.
+	hasWaves, sharesMachines, hasExternalEtcd bool
 	// skipsQuorumChecks lets a test follow a defect until the guest sees it.
 	skipsQuorumChecks bool
 	// forcesWritesWhileSettling lets a test write while no fault is drawn.
 	forcesWritesWhileSettling bool
 	// isolatesRemovedSource keeps the peers from catching up from the voter that rollBackSource removes.
 	isolatesRemovedSource bool
+	// rollsBackOnlyCopiedSources makes rollBackSource wait for a learner's copy whenever it can.
+	rollsBackOnlyCopiedSources bool
 	forwardingProfile
 }
 
@@ -96,5 +100,6 @@ func drawProfile(s *storetest.Scheduler) profile {
 	}
 	// A recovery needs a VM that stays down.
 	p.hasAutoRestart, p.hasRestoreAcrossStop = s.DrawChance(0.3) && !p.hasDiskRecovery, s.DrawChance(0.5)
+	p.hasWaves, p.sharesMachines, p.hasExternalEtcd = s.DrawChance(0.5), s.DrawChance(0.5), s.DrawChance(0.2)
 	return p
 }

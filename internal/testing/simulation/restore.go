@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"maps"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -11,13 +10,13 @@ import (
 )
 
 // restoreAcrossStop starts from a settled cluster. The VM is stopped or deleted, and its disk may go to
-// another VM. The records then return, without any mark, to a time when it ran with automatic restarts.
+// another VM. The records then return to a time when it ran with automatic restarts.
 func (w *world) restoreAcrossStop() {
 	f := &w.faults
 	f.isSettling, f.membershipFaultBudget = true, 0
 	w.enableAutoRestart()
 	w.waitForCommits()
-	backup, recorded := maps.Clone(w.controller.etcd), w.getVM()
+	backup, recorded := w.controller.etcd.clone(), w.getVM()
 	if w.hasFailed() {
 		return
 	}
@@ -43,9 +42,7 @@ func (w *world) restoreAcrossStop() {
 
 	// The oracle refuses any boot from here until an operator's start.
 	f.mayLoseGuest = false
-	w.crashController()
-	w.recordEvent("etcd is restored")
-	w.controller.etcd, f.hasEtcdRestore = backup, true
+	w.restoreControllers(backup)
 	for range w.Random.IntN(3) {
 		w.cutPair(drawChoice(w.Scheduler, drawChoice(w.Scheduler, w.hosts...).name, w.drawStore().Name), controllerName)
 	}
@@ -68,7 +65,7 @@ func (w *world) enableAutoRestart() {
 }
 
 func (w *world) waitForCommits() {
-	w.waitUntil("etcd has every write", func() bool { return w.controller.core != nil && len(w.controller.effects) == 0 })
+	w.waitUntil("etcd has every write", func() bool { return !w.controller.hasPendingWrites() })
 }
 
 // findVM is getVM for a VM that may have no record.

@@ -95,9 +95,14 @@ func (w *world) abandonLostStore() {
 		return
 	}
 	f.abandonTime = w.Now() + time.Second
-	if slices.ContainsFunc(w.Nodes, hasUnverifiedReplica) && w.callAPI("abandon "+f.lostNode.Name, func(leader *core.Core) error {
-		_, err := leader.AbandonStore(&apiv1.AbandonStoreRequest{Name: f.lostNode.Name})
-		return err
+	if slices.ContainsFunc(w.Nodes, hasUnverifiedReplica) {
+		w.abandonStore(f.lostNode.Name)
+	}
+}
+
+func (w *world) abandonStore(name string) {
+	if w.callAPI("abandon "+name, func(leader *core.Core) error {
+		return getError(leader.AbandonStore(&apiv1.AbandonStoreRequest{Name: name}))
 	}) {
 		w.incrementCount("abandoned-store")
 	}

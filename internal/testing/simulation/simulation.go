@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 )
@@ -35,6 +37,10 @@ const (
 	SingleRun Property = "P4"
 	// Membership means that a segment has one configuration per version, in which two voters have each completed write.
 	Membership Property = "membership"
+	// CurrentRecords means that the controllers' records open only with every released write, or on a confirmation.
+	CurrentRecords Property = "records"
+	// SafeReboot means that a machine which a wave hands to its hook has no guest, and that each segment keeps its quorum.
+	SafeReboot Property = "safe-reboot"
 	// Liveness means that the cluster settles, without leaks, after the faults stop.
 	Liveness Property = "liveness"
 	// Internal covers panics, unexpected errors and broken rules of the simulation.
@@ -74,6 +80,7 @@ type world struct {
 
 	network       network
 	controller    controller
+	waves         waveRunner
 	hosts         []*host
 	stores        []*storeDaemon
 	streams       []*stream
@@ -132,7 +139,8 @@ func (w *world) startCluster(createProfile func(*storetest.Scheduler) profile) {
 	w.profile = createProfile(scheduler)
 	w.members.world, w.storeMachines = w, make([]storeMachine, w.profile.storeCount)
 	w.oracle.initialize(w)
-	w.controller.world, w.network.world = w, w
+	w.controller.world, w.network.world, w.waves.world = w, w, w
+	w.controller.recordState = recordState{etcd: &etcdState{records: map[string][]byte{}, batchIDs: []int{0}}, positionFiles: map[*engine.MemoryFileSystem]*nodepb.LogPosition{}}
 	w.Cluster = storetest.New(scheduler, storetest.Config{
 		NodeCount:      w.profile.storeCount,
 		MaxCommitDelay: w.profile.maxCommitDelay,

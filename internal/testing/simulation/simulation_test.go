@@ -44,6 +44,7 @@ var requiredCounts = []string{
 	"crash.inflight.unmarked", "crash.inflight.used-index-stored", "crash.inflight.import",
 	"outcome.completed", "outcome.rolled_back", "outcome.refused", "outcome.cancelled", "outcome.abandoned",
 	"request.forwarded", "forwarding.fault-at-start", "forwarding.fault-at-send", "forwarding.fault-at-delivery",
+	"records.confirmed", "records.refused-node", "wave.started", "wave.hook",
 	"message.lost", "message.duplicated", "request.carried", "disk-recovery", "restore.across-stop", "restore.reused-disk", "record.refused", "report.discarded-store-states",
 }
 

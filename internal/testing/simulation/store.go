@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/witness"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
@@ -79,6 +81,8 @@ func (d *storeDaemon) connect() {
 	s.store, d.reports = d, map[uint32]*nodepb.SegmentReport{}
 	nodeSession, hello := node.Replica.OpenSession()
 	d.nodeSession, d.heartbeatTime, hello.Address, hello.MountPoint = nodeSession, -heartbeatInterval, d.name, "/data"
+	hello.Origin, hello.Features = d.getOrigin(d.name), feature.ListNames()
+	hello.MachineId = hello.Origin.MachineId
 	machine := d.getStoreMachine(node)
 	if machine.isUnmounted {
 		hello.MountPoint = "/"
@@ -89,7 +93,11 @@ func (d *storeDaemon) connect() {
 	if d.isTraced() {
 		d.recordEvent("%s connects at %+v", describeNode(node), d.engine.GetNodeState())
 	}
-	s.sendHello(func(leader *core.Core) { leader.ConnectStore(d.name, s.id, hello) })
+	report := &witness.Report{
+		IsStore: true, CanWitness: true, Position: d.controller.positionFiles[node.FileSystem], HasData: len(hello.Segments) > 0,
+		Incarnation: hello.Position.Incarnation, FailureDomain: hello.FailureDomain, MachineId: hello.MachineId,
+	}
+	s.sendHello(report, func(leader *core.Core) { leader.ConnectStore(d.name, s.id, hello) })
 	d.noteChange()
 }
 

@@ -155,8 +155,8 @@ func (w *world) takeStoreSnapshot(node *storetest.Node) {
 	f := &w.faults
 	if f.storeSnapshot = nil; !f.hasWrongConfirmation && !w.getStoreMachine(node).isUnmounted {
 		f.storeSnapshotNode, f.storeSnapshotBoot, f.storeSnapshot = node, len(w.oracle.boots), node.FileSystem.Clone()
-		f.storeSnapshotIncarnation = w.getIncarnation(node)
 		f.storeSnapshot.SetCapacity(0)
+		w.controller.positionFiles[f.storeSnapshot] = w.controller.positionFiles[node.FileSystem]
 	}
 }
 
@@ -170,11 +170,18 @@ func (w *world) restoreStoreSnapshot(duration time.Duration) bool {
 	incarnation := w.getIncarnation(f.storeSnapshotNode)
 	w.crashStore(f.storeSnapshotNode, duration)
 	w.recordEvent("%s is rolled back", f.storeSnapshotNode.Name)
-	if f.storeSnapshotNode.RollBack(f.storeSnapshot); f.storeSnapshotIncarnation != incarnation {
+	f.storeSnapshotNode.RollBack(f.storeSnapshot)
+	// The snapshot may be of an earlier directory, or of one that is empty or looks so after damage.
+	if opened, err := w.openSnapshot(); err != nil || opened.GetNodeState().Incarnation != incarnation || opened.GetDamage().LostCommitCount > 0 {
 		w.noteLostDirectory(f.storeSnapshotNode)
 	}
+	w.controller.positionFiles[f.storeSnapshotNode.FileSystem] = w.controller.positionFiles[f.storeSnapshot]
 	f.storeSnapshot, f.hasStoreRollback, f.rolledBackNode, f.rolledBackIncarnation = nil, true, f.storeSnapshotNode, incarnation
 	return true
+}
+
+func (w *world) openSnapshot() (*engine.Engine, error) {
+	return engine.Open(w.faults.storeSnapshot.Clone(), engine.Options{FileBytes: engine.MinFileBytes, Random: w.Random.Uint64})
 }
 
 // unmountStores lets nodes run on empty directories, and then returns their data.
@@ -239,14 +246,10 @@ func (w *world) destroyMetadata() bool {
 	if w.takeStoreSnapshot(node); w.faults.storeSnapshot == nil {
 		return false
 	}
-	damaged := w.faults.storeSnapshot
-	damaged.CorruptMetadata(w.Random, 2+w.Random.IntN(6))
+	w.faults.storeSnapshot.CorruptMetadata(w.Random, 2+w.Random.IntN(6))
 	// The daemon does not start without a superblock.
-	opened, err := engine.Open(damaged.Clone(), engine.Options{FileBytes: engine.MinFileBytes, Random: w.Random.Uint64})
+	_, err := w.openSnapshot()
 	isInjected := !errors.Is(err, engine.ErrCorruptLog) && w.restoreStoreSnapshot(w.drawFaultDuration())
-	if isInjected && err == nil && opened.GetDamage().LostCommitCount > 0 {
-		w.noteLostDirectory(node) // What remains may look like an empty directory.
-	}
 	w.faults.storeSnapshot, w.getStoreMachine(node).hasDamagedMetadata = nil, isInjected
 	return isInjected
 }
