@@ -79,6 +79,13 @@ groups:
         annotations:
           summary: "No controller leads. Guests run, but nothing can be started or moved."
           runbook: operations.md#lost-controller-state
+      - alert: DrainlessRecordsClosed
+        expr: drainless_records_open == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The leader waits for a witness or a confirmation. Guests run. `cluster reconcile` gives the cause."
+          runbook: operations.md#closed-records
       - alert: DrainlessControllerDisconnected
         expr: max(drainless_controllers{state="disconnected"}) > 0
         for: 15m
