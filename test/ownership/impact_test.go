@@ -128,7 +128,7 @@ func TestStorageThatWasSlowDelaysNoRequestOfAMigration(t *testing.T) {
 func TestHeavyThrottlingHaltsAWave(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	c.runLine("vm delete db --force")
-	c.runLine("vm create writer --host host-0" + smallVMFlags + " --dirty-rate 256MiB")
-	c.requireFailure(buildWaveLine(t, "--pause-budget 0 --pause-limit 1m --max-pause 1s --bandwidth 16MiB"), "pause budget of 0 is exceeded.*VM writer")
+	c.runLine("vm create writer --host host-0" + smallVMFlags + " --dirty-rate 256MiB --queues 1 --queue-depth 4")
+	c.requireFailure(buildWaveLine(t, "--pause-budget 0 --pause-limit 1m --max-pause 400ms --bandwidth 16MiB --timeout 1m"), "pause budget of 0 is exceeded.*VM writer")
 	require.Regexp(t, `(?s)Long pauses: +1 .*Stopped by throttling: +[1-9]`, c.runLine("wave report"))
 }
