@@ -8,28 +8,37 @@ import (
 	"drainless/internal/testing/cluster"
 )
 
-// The commits of the latest release, from which a running cluster upgrades, and of the one before, whose nodes are refused.
+// The commits of the latest release, from which a running cluster upgrades, of the one before, whose nodes are refused, and of the first.
 const (
 	ReleaseCommit        = "e5a5bb6"
 	RefusedReleaseCommit = "1396873"
+	FirstReleaseCommit   = "58714f6"
 )
 
 // BuildRelease builds ReleaseCommit.
 func BuildRelease(t testing.TB) cluster.Program {
 	t.Helper()
-	return cluster.Program{Binary: buildCommit(t, ReleaseCommit), UnknownFlags: []string{"allow-unsafe-vmms"}}
+	return BuildCommit(t, ReleaseCommit)
 }
 
 // BuildRefusedRelease builds RefusedReleaseCommit.
 func BuildRefusedRelease(t testing.TB) cluster.Program {
 	t.Helper()
-	program := BuildRelease(t)
-	program.Binary = buildCommit(t, RefusedReleaseCommit)
+	return BuildCommit(t, RefusedReleaseCommit)
+}
+
+// BuildCommit builds one of the releases.
+func BuildCommit(t testing.TB, commit string) cluster.Program {
+	t.Helper()
+	program := cluster.Program{Binary: buildExecutables(t, commit), UnknownFlags: []string{"allow-unsafe-vmms"}}
+	if commit == FirstReleaseCommit {
+		program.UnknownFlags = append(program.UnknownFlags, "machine-id", "vmm-path", "unconfined-vmms")
+	}
 	return program
 }
 
-// buildCommit returns the drainless executable of a commit in the checkout's git history. It builds once per test process.
-func buildCommit(t testing.TB, commit string) string {
+// buildExecutables returns the drainless executable of a commit in the checkout's git history. It builds once per test process.
+func buildExecutables(t testing.TB, commit string) string {
 	t.Helper()
 	const script = `mkdir -p "$1/source"
 git -C "$(git rev-parse --show-toplevel)" archive "$2" | tar --extract --directory "$1/source"
