@@ -266,8 +266,11 @@ type HandoffOptions struct {
 	WaitForBarrier bool `protobuf:"varint,3,opt,name=wait_for_barrier,json=waitForBarrier,proto3" json:"wait_for_barrier,omitempty"`
 	// Limit on pre-copy traffic. Zero is no limit.
 	BandwidthBytesPerSecond uint64 `protobuf:"varint,4,opt,name=bandwidth_bytes_per_second,json=bandwidthBytesPerSecond,proto3" json:"bandwidth_bytes_per_second,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The largest fraction of time for which pre-copy may stop the vCPUs (0.99). An attempt
+	// that cannot converge within it is refused. The lower of this and Vm.max_throttle applies.
+	MaxThrottle   *float64 `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HandoffOptions) Reset() {
@@ -324,6 +327,13 @@ func (x *HandoffOptions) GetWaitForBarrier() bool {
 func (x *HandoffOptions) GetBandwidthBytesPerSecond() uint64 {
 	if x != nil {
 		return x.BandwidthBytesPerSecond
+	}
+	return 0
+}
+
+func (x *HandoffOptions) GetMaxThrottle() float64 {
+	if x != nil && x.MaxThrottle != nil {
+		return *x.MaxThrottle
 	}
 	return 0
 }
@@ -494,8 +504,12 @@ type AttemptMetrics struct {
 	ThrottledNs int64 `protobuf:"varint,42,opt,name=throttled_ns,json=throttledNs,proto3" json:"throttled_ns,omitempty"`
 	// On the source host.
 	BystanderImpact *BystanderImpact `protobuf:"bytes,43,opt,name=bystander_impact,json=bystanderImpact,proto3" json:"bystander_impact,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The memory that was dirty after the first round, over that round's duration.
+	DirtyBytesPerSecond uint64 `protobuf:"varint,44,opt,name=dirty_bytes_per_second,json=dirtyBytesPerSecond,proto3" json:"dirty_bytes_per_second,omitempty"`
+	// Until the pause, and from the attempt's first second on.
+	Progress      *PrecopyProgress `protobuf:"bytes,45,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttemptMetrics) Reset() {
@@ -668,6 +682,109 @@ func (x *AttemptMetrics) GetBystanderImpact() *BystanderImpact {
 	return nil
 }
 
+func (x *AttemptMetrics) GetDirtyBytesPerSecond() uint64 {
+	if x != nil {
+		return x.DirtyBytesPerSecond
+	}
+	return 0
+}
+
+func (x *AttemptMetrics) GetProgress() *PrecopyProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// PrecopyProgress is renewed every second.
+type PrecopyProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	RoundNumber uint32 `protobuf:"varint,1,opt,name=round_number,json=roundNumber,proto3" json:"round_number,omitempty"`
+	// What that round has yet to send.
+	RemainingBytes uint64 `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// Zero in the first round.
+	DirtyBytesPerSecond uint64  `protobuf:"varint,4,opt,name=dirty_bytes_per_second,json=dirtyBytesPerSecond,proto3" json:"dirty_bytes_per_second,omitempty"`
+	Throttle            float64 `protobuf:"fixed64,5,opt,name=throttle,proto3" json:"throttle,omitempty"`
+	// An estimate of the time until the pause. Zero if the memory is dirtied as fast as it is sent.
+	RemainingNs   int64 `protobuf:"varint,6,opt,name=remaining_ns,json=remainingNs,proto3" json:"remaining_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrecopyProgress) Reset() {
+	*x = PrecopyProgress{}
+	mi := &file_api_v1_handoff_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrecopyProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrecopyProgress) ProtoMessage() {}
+
+func (x *PrecopyProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_handoff_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrecopyProgress.ProtoReflect.Descriptor instead.
+func (*PrecopyProgress) Descriptor() ([]byte, []int) {
+	return file_api_v1_handoff_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PrecopyProgress) GetRoundNumber() uint32 {
+	if x != nil {
+		return x.RoundNumber
+	}
+	return 0
+}
+
+func (x *PrecopyProgress) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *PrecopyProgress) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *PrecopyProgress) GetDirtyBytesPerSecond() uint64 {
+	if x != nil {
+		return x.DirtyBytesPerSecond
+	}
+	return 0
+}
+
+func (x *PrecopyProgress) GetThrottle() float64 {
+	if x != nil {
+		return x.Throttle
+	}
+	return 0
+}
+
+func (x *PrecopyProgress) GetRemainingNs() int64 {
+	if x != nil {
+		return x.RemainingNs
+	}
+	return 0
+}
+
 // DiskImpact covers a VM's reads and writes on both hosts, from the start of an attempt
 // until 2 s after its pause, or until the carried requests have completed if that is later, for at most 10 s.
 type DiskImpact struct {
@@ -690,7 +807,7 @@ type DiskImpact struct {
 
 func (x *DiskImpact) Reset() {
 	*x = DiskImpact{}
-	mi := &file_api_v1_handoff_proto_msgTypes[3]
+	mi := &file_api_v1_handoff_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +819,7 @@ func (x *DiskImpact) String() string {
 func (*DiskImpact) ProtoMessage() {}
 
 func (x *DiskImpact) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_handoff_proto_msgTypes[3]
+	mi := &file_api_v1_handoff_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +832,7 @@ func (x *DiskImpact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskImpact.ProtoReflect.Descriptor instead.
 func (*DiskImpact) Descriptor() ([]byte, []int) {
-	return file_api_v1_handoff_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_handoff_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskImpact) GetAttemptId() uint64 {
@@ -779,7 +896,7 @@ type DiskBaseline struct {
 
 func (x *DiskBaseline) Reset() {
 	*x = DiskBaseline{}
-	mi := &file_api_v1_handoff_proto_msgTypes[4]
+	mi := &file_api_v1_handoff_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +908,7 @@ func (x *DiskBaseline) String() string {
 func (*DiskBaseline) ProtoMessage() {}
 
 func (x *DiskBaseline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_handoff_proto_msgTypes[4]
+	mi := &file_api_v1_handoff_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +921,7 @@ func (x *DiskBaseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskBaseline.ProtoReflect.Descriptor instead.
 func (*DiskBaseline) Descriptor() ([]byte, []int) {
-	return file_api_v1_handoff_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_handoff_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DiskBaseline) GetStallNs() int64 {
@@ -840,7 +957,7 @@ type BystanderImpact struct {
 
 func (x *BystanderImpact) Reset() {
 	*x = BystanderImpact{}
-	mi := &file_api_v1_handoff_proto_msgTypes[5]
+	mi := &file_api_v1_handoff_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +969,7 @@ func (x *BystanderImpact) String() string {
 func (*BystanderImpact) ProtoMessage() {}
 
 func (x *BystanderImpact) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_handoff_proto_msgTypes[5]
+	mi := &file_api_v1_handoff_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +982,7 @@ func (x *BystanderImpact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BystanderImpact.ProtoReflect.Descriptor instead.
 func (*BystanderImpact) Descriptor() ([]byte, []int) {
-	return file_api_v1_handoff_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_handoff_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BystanderImpact) GetDelayedRequestCount() uint64 {
@@ -886,13 +1003,15 @@ var File_api_v1_handoff_proto protoreflect.FileDescriptor
 
 const file_api_v1_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/handoff.proto\x12\fdrainless.v1\x1a\x14api/v1/network.proto\"\xc8\x01\n" +
+	"\x14api/v1/handoff.proto\x12\fdrainless.v1\x1a\x14api/v1/network.proto\"\x81\x02\n" +
 	"\x0eHandoffOptions\x12-\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x19.drainless.v1.HandoffModeR\x04mode\x12 \n" +
 	"\fmax_pause_ns\x18\x02 \x01(\x03R\n" +
 	"maxPauseNs\x12(\n" +
 	"\x10wait_for_barrier\x18\x03 \x01(\bR\x0ewaitForBarrier\x12;\n" +
-	"\x1abandwidth_bytes_per_second\x18\x04 \x01(\x04R\x17bandwidthBytesPerSecond\"\xd4\x03\n" +
+	"\x1abandwidth_bytes_per_second\x18\x04 \x01(\x04R\x17bandwidthBytesPerSecond\x12&\n" +
+	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01B\x0f\n" +
+	"\r_max_throttle\"\xd4\x03\n" +
 	"\rAttemptResult\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12\x13\n" +
@@ -907,7 +1026,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\x12<\n" +
 	"\ffailure_side\x18\n" +
 	" \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\x120\n" +
-	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xcd\x06\n" +
+	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xbd\a\n" +
 	"\x0eAttemptMetrics\x12\"\n" +
 	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
 	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
@@ -932,7 +1051,16 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\fself_stop_ns\x18) \x01(\x03R\n" +
 	"selfStopNs\x12!\n" +
 	"\fthrottled_ns\x18* \x01(\x03R\vthrottledNs\x12H\n" +
-	"\x10bystander_impact\x18+ \x01(\v2\x1d.drainless.v1.BystanderImpactR\x0fbystanderImpact\"\xc1\x02\n" +
+	"\x10bystander_impact\x18+ \x01(\v2\x1d.drainless.v1.BystanderImpactR\x0fbystanderImpact\x123\n" +
+	"\x16dirty_bytes_per_second\x18, \x01(\x04R\x13dirtyBytesPerSecond\x129\n" +
+	"\bprogress\x18- \x01(\v2\x1d.drainless.v1.PrecopyProgressR\bprogress\"\xfb\x01\n" +
+	"\x0fPrecopyProgress\x12!\n" +
+	"\fround_number\x18\x01 \x01(\rR\vroundNumber\x12'\n" +
+	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x123\n" +
+	"\x16dirty_bytes_per_second\x18\x04 \x01(\x04R\x13dirtyBytesPerSecond\x12\x1a\n" +
+	"\bthrottle\x18\x05 \x01(\x01R\bthrottle\x12!\n" +
+	"\fremaining_ns\x18\x06 \x01(\x03R\vremainingNs\"\xc1\x02\n" +
 	"\n" +
 	"DiskImpact\x12\x1d\n" +
 	"\n" +
@@ -987,7 +1115,7 @@ func file_api_v1_handoff_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_handoff_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_v1_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_v1_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_v1_handoff_proto_goTypes = []any{
 	(HandoffMode)(0),        // 0: drainless.v1.HandoffMode
 	(HandoffPhase)(0),       // 1: drainless.v1.HandoffPhase
@@ -996,25 +1124,27 @@ var file_api_v1_handoff_proto_goTypes = []any{
 	(*HandoffOptions)(nil),  // 4: drainless.v1.HandoffOptions
 	(*AttemptResult)(nil),   // 5: drainless.v1.AttemptResult
 	(*AttemptMetrics)(nil),  // 6: drainless.v1.AttemptMetrics
-	(*DiskImpact)(nil),      // 7: drainless.v1.DiskImpact
-	(*DiskBaseline)(nil),    // 8: drainless.v1.DiskBaseline
-	(*BystanderImpact)(nil), // 9: drainless.v1.BystanderImpact
-	(NetworkState)(0),       // 10: drainless.v1.NetworkState
+	(*PrecopyProgress)(nil), // 7: drainless.v1.PrecopyProgress
+	(*DiskImpact)(nil),      // 8: drainless.v1.DiskImpact
+	(*DiskBaseline)(nil),    // 9: drainless.v1.DiskBaseline
+	(*BystanderImpact)(nil), // 10: drainless.v1.BystanderImpact
+	(NetworkState)(0),       // 11: drainless.v1.NetworkState
 }
 var file_api_v1_handoff_proto_depIdxs = []int32{
 	0,  // 0: drainless.v1.HandoffOptions.mode:type_name -> drainless.v1.HandoffMode
 	2,  // 1: drainless.v1.AttemptResult.outcome:type_name -> drainless.v1.AttemptOutcome
 	6,  // 2: drainless.v1.AttemptResult.metrics:type_name -> drainless.v1.AttemptMetrics
 	3,  // 3: drainless.v1.AttemptResult.failure_side:type_name -> drainless.v1.FailureSide
-	10, // 4: drainless.v1.AttemptMetrics.network_state:type_name -> drainless.v1.NetworkState
-	9,  // 5: drainless.v1.AttemptMetrics.bystander_impact:type_name -> drainless.v1.BystanderImpact
-	8,  // 6: drainless.v1.DiskImpact.baseline:type_name -> drainless.v1.DiskBaseline
-	9,  // 7: drainless.v1.DiskImpact.bystander_impact:type_name -> drainless.v1.BystanderImpact
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 4: drainless.v1.AttemptMetrics.network_state:type_name -> drainless.v1.NetworkState
+	10, // 5: drainless.v1.AttemptMetrics.bystander_impact:type_name -> drainless.v1.BystanderImpact
+	7,  // 6: drainless.v1.AttemptMetrics.progress:type_name -> drainless.v1.PrecopyProgress
+	9,  // 7: drainless.v1.DiskImpact.baseline:type_name -> drainless.v1.DiskBaseline
+	10, // 8: drainless.v1.DiskImpact.bystander_impact:type_name -> drainless.v1.BystanderImpact
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_handoff_proto_init() }
@@ -1023,13 +1153,14 @@ func file_api_v1_handoff_proto_init() {
 		return
 	}
 	file_api_v1_network_proto_init()
+	file_api_v1_handoff_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_handoff_proto_rawDesc), len(file_api_v1_handoff_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

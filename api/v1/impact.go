@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// DefaultMaxThrottle is also the highest throttle that takes effect.
+const DefaultMaxThrottle = 0.99
+
 const (
 	defaultThrottleLimit = 0.5
 	// A baseline explains baselineTolerance times its share of slow requests, and deviationCount standard deviations more.
@@ -18,6 +21,14 @@ func (p *WavePolicy) GetThrottleLimitOrDefault() float64 {
 		return defaultThrottleLimit
 	}
 	return *p.ThrottleLimit
+}
+
+// GetMaxThrottleOrDefault returns at most DefaultMaxThrottle.
+func (o *HandoffOptions) GetMaxThrottleOrDefault() float64 {
+	if o == nil || o.MaxThrottle == nil {
+		return DefaultMaxThrottle
+	}
+	return min(*o.MaxThrottle, DefaultMaxThrottle)
 }
 
 // GetSlowShare returns the fraction of the requests that took over 200 ms.

@@ -121,6 +121,8 @@ type Migration struct {
 	// While the attempt is open: the last report of the source.
 	Phase     HandoffPhase `protobuf:"varint,13,opt,name=phase,proto3,enum=drainless.v1.HandoffPhase" json:"phase,omitempty"`
 	SentBytes uint64       `protobuf:"varint,14,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// Absent in the first second, from the pause on, and with a source of release e5a5bb6.
+	Progress *PrecopyProgress `protobuf:"bytes,120,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Absent until the source reports, and if it never does.
 	Result *AttemptResult `protobuf:"bytes,15,opt,name=result,proto3" json:"result,omitempty"`
 	// From the guest's first step on the destination until its disks were held.
@@ -271,6 +273,13 @@ func (x *Migration) GetSentBytes() uint64 {
 		return x.SentBytes
 	}
 	return 0
+}
+
+func (x *Migration) GetProgress() *PrecopyProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
 }
 
 func (x *Migration) GetResult() *AttemptResult {
@@ -679,7 +688,7 @@ var File_api_v1_migration_proto protoreflect.FileDescriptor
 
 const file_api_v1_migration_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/v1/migration.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x11api/v1/page.proto\"\xe8\x06\n" +
+	"\x16api/v1/migration.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x11api/v1/page.proto\"\xa3\a\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x13\n" +
@@ -697,7 +706,8 @@ const file_api_v1_migration_proto_rawDesc = "" +
 	"\x05state\x18\f \x01(\x0e2\x1c.drainless.v1.MigrationStateR\x05state\x120\n" +
 	"\x05phase\x18\r \x01(\x0e2\x1a.drainless.v1.HandoffPhaseR\x05phase\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x0e \x01(\x04R\tsentBytes\x123\n" +
+	"sent_bytes\x18\x0e \x01(\x04R\tsentBytes\x129\n" +
+	"\bprogress\x18x \x01(\v2\x1d.drainless.v1.PrecopyProgressR\bprogress\x123\n" +
 	"\x06result\x18\x0f \x01(\v2\x1b.drainless.v1.AttemptResultR\x06result\x12\x17\n" +
 	"\ahold_ns\x18\x10 \x01(\x03R\x06holdNs\x12<\n" +
 	"\x1aforwarded_completion_count\x18\x1e \x01(\x04R\x18forwardedCompletionCount\x12\"\n" +
@@ -772,24 +782,26 @@ var file_api_v1_migration_proto_goTypes = []any{
 	(*ResolveMigrationRequest)(nil), // 6: drainless.v1.ResolveMigrationRequest
 	(*HandoffOptions)(nil),          // 7: drainless.v1.HandoffOptions
 	(HandoffPhase)(0),               // 8: drainless.v1.HandoffPhase
-	(*AttemptResult)(nil),           // 9: drainless.v1.AttemptResult
-	(*DiskImpact)(nil),              // 10: drainless.v1.DiskImpact
-	(*Page)(nil),                    // 11: drainless.v1.Page
+	(*PrecopyProgress)(nil),         // 9: drainless.v1.PrecopyProgress
+	(*AttemptResult)(nil),           // 10: drainless.v1.AttemptResult
+	(*DiskImpact)(nil),              // 11: drainless.v1.DiskImpact
+	(*Page)(nil),                    // 12: drainless.v1.Page
 }
 var file_api_v1_migration_proto_depIdxs = []int32{
 	7,  // 0: drainless.v1.Migration.options:type_name -> drainless.v1.HandoffOptions
 	0,  // 1: drainless.v1.Migration.state:type_name -> drainless.v1.MigrationState
 	8,  // 2: drainless.v1.Migration.phase:type_name -> drainless.v1.HandoffPhase
-	9,  // 3: drainless.v1.Migration.result:type_name -> drainless.v1.AttemptResult
-	10, // 4: drainless.v1.Migration.disk_impact:type_name -> drainless.v1.DiskImpact
-	11, // 5: drainless.v1.ListMigrationsRequest.page:type_name -> drainless.v1.Page
-	0,  // 6: drainless.v1.ListMigrationsRequest.states:type_name -> drainless.v1.MigrationState
-	1,  // 7: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 3: drainless.v1.Migration.progress:type_name -> drainless.v1.PrecopyProgress
+	10, // 4: drainless.v1.Migration.result:type_name -> drainless.v1.AttemptResult
+	11, // 5: drainless.v1.Migration.disk_impact:type_name -> drainless.v1.DiskImpact
+	12, // 6: drainless.v1.ListMigrationsRequest.page:type_name -> drainless.v1.Page
+	0,  // 7: drainless.v1.ListMigrationsRequest.states:type_name -> drainless.v1.MigrationState
+	1,  // 8: drainless.v1.ListMigrationsResponse.migrations:type_name -> drainless.v1.Migration
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_migration_proto_init() }

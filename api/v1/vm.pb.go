@@ -134,7 +134,9 @@ type Vm struct {
 	// Where it runs or last ran. Empty if it never has.
 	LastHost string `protobuf:"bytes,11,opt,name=last_host,json=lastHost,proto3" json:"last_host,omitempty"`
 	// It is cold-started whenever it is lost.
-	AutoRestart   bool `protobuf:"varint,12,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	AutoRestart bool `protobuf:"varint,12,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	// A bound on HandoffOptions.max_throttle for all of its migrations.
+	MaxThrottle   *float64 `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *Vm) GetAutoRestart() bool {
 	return false
 }
 
+func (x *Vm) GetMaxThrottle() float64 {
+	if x != nil && x.MaxThrottle != nil {
+		return *x.MaxThrottle
+	}
+	return 0
+}
+
 type CreateVmRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -263,8 +272,9 @@ type CreateVmRequest struct {
 	// Empty lets the controller choose.
 	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// Return once the guest runs, or with ABORTED once the start has failed.
-	Wait          bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
-	AutoRestart   bool `protobuf:"varint,5,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	Wait          bool     `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	AutoRestart   bool     `protobuf:"varint,5,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	MaxThrottle   *float64 `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,12 +344,20 @@ func (x *CreateVmRequest) GetAutoRestart() bool {
 	return false
 }
 
+func (x *CreateVmRequest) GetMaxThrottle() float64 {
+	if x != nil && x.MaxThrottle != nil {
+		return *x.MaxThrottle
+	}
+	return 0
+}
+
 // UpdateVmRequest changes the settings that are present.
 type UpdateVmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	AutoRestart   *bool                  `protobuf:"varint,3,opt,name=auto_restart,json=autoRestart,proto3,oneof" json:"auto_restart,omitempty"`
+	MaxThrottle   *float64               `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +411,13 @@ func (x *UpdateVmRequest) GetAutoRestart() bool {
 		return *x.AutoRestart
 	}
 	return false
+}
+
+func (x *UpdateVmRequest) GetMaxThrottle() float64 {
+	if x != nil && x.MaxThrottle != nil {
+		return *x.MaxThrottle
+	}
+	return 0
 }
 
 type ListVmsRequest struct {
@@ -1068,7 +1093,7 @@ var File_api_v1_vm_proto protoreflect.FileDescriptor
 
 const file_api_v1_vm_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/v1/vm.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x16api/v1/migration.proto\x1a\x11api/v1/page.proto\x1a\x12api/v1/types.proto\"\xa0\x03\n" +
+	"\x0fapi/v1/vm.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x16api/v1/migration.proto\x1a\x11api/v1/page.proto\x1a\x12api/v1/types.proto\"\xd9\x03\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.drainless.v1.VmStateR\x05state\x12\x12\n" +
@@ -1082,20 +1107,26 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x0ecreate_unix_ns\x18\n" +
 	" \x01(\x03R\fcreateUnixNs\x12\x1b\n" +
 	"\tlast_host\x18\v \x01(\tR\blastHost\x12!\n" +
-	"\fauto_restart\x18\f \x01(\bR\vautoRestart\"\xa5\x01\n" +
+	"\fauto_restart\x18\f \x01(\bR\vautoRestart\x12&\n" +
+	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01B\x0f\n" +
+	"\r_max_throttle\"\xde\x01\n" +
 	"\x0fCreateVmRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12(\n" +
 	"\x04spec\x18\x02 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12!\n" +
-	"\fauto_restart\x18\x05 \x01(\bR\vautoRestart\"}\n" +
+	"\fauto_restart\x18\x05 \x01(\bR\vautoRestart\x12&\n" +
+	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01B\x0f\n" +
+	"\r_max_throttle\"\xb6\x01\n" +
 	"\x0fUpdateVmRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
-	"\fauto_restart\x18\x03 \x01(\bH\x00R\vautoRestart\x88\x01\x01B\x0f\n" +
-	"\r_auto_restart\"\xe0\x01\n" +
+	"\fauto_restart\x18\x03 \x01(\bH\x00R\vautoRestart\x88\x01\x01\x12&\n" +
+	"\fmax_throttle\x18x \x01(\x01H\x01R\vmaxThrottle\x88\x01\x01B\x0f\n" +
+	"\r_auto_restartB\x0f\n" +
+	"\r_max_throttle\"\xe0\x01\n" +
 	"\x0eListVmsRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
 	"\vname_prefix\x18\x02 \x01(\tR\n" +
@@ -1227,6 +1258,8 @@ func file_api_v1_vm_proto_init() {
 	file_api_v1_migration_proto_init()
 	file_api_v1_page_proto_init()
 	file_api_v1_types_proto_init()
+	file_api_v1_vm_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_v1_vm_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_v1_vm_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

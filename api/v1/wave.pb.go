@@ -1075,8 +1075,15 @@ type WavePlan struct {
 	SampleCount            uint32 `protobuf:"varint,12,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
 	// The hosts of each stage.
 	StageHostCounts []uint32 `protobuf:"varint,13,rep,packed,name=stage_host_counts,json=stageHostCounts,proto3" json:"stage_host_counts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The rate of all migrations from one host together. Zero without samples.
+	HostBytesPerSecond uint64 `protobuf:"varint,120,opt,name=host_bytes_per_second,json=hostBytesPerSecond,proto3" json:"host_bytes_per_second,omitempty"`
+	// VMs that will probably need throttling, and the first 1,000 of their names.
+	ThrottledVmCount uint32   `protobuf:"varint,121,opt,name=throttled_vm_count,json=throttledVmCount,proto3" json:"throttled_vm_count,omitempty"`
+	ThrottledVmNames []string `protobuf:"bytes,122,rep,name=throttled_vm_names,json=throttledVmNames,proto3" json:"throttled_vm_names,omitempty"`
+	// VMs for which that is unknown, because no migration has measured their dirty rate.
+	UnmeasuredVmCount uint32 `protobuf:"varint,123,opt,name=unmeasured_vm_count,json=unmeasuredVmCount,proto3" json:"unmeasured_vm_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WavePlan) Reset() {
@@ -1198,6 +1205,34 @@ func (x *WavePlan) GetStageHostCounts() []uint32 {
 		return x.StageHostCounts
 	}
 	return nil
+}
+
+func (x *WavePlan) GetHostBytesPerSecond() uint64 {
+	if x != nil {
+		return x.HostBytesPerSecond
+	}
+	return 0
+}
+
+func (x *WavePlan) GetThrottledVmCount() uint32 {
+	if x != nil {
+		return x.ThrottledVmCount
+	}
+	return 0
+}
+
+func (x *WavePlan) GetThrottledVmNames() []string {
+	if x != nil {
+		return x.ThrottledVmNames
+	}
+	return nil
+}
+
+func (x *WavePlan) GetUnmeasuredVmCount() uint32 {
+	if x != nil {
+		return x.UnmeasuredVmCount
+	}
+	return 0
 }
 
 type Wave struct {
@@ -2310,7 +2345,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
 	"\x0fPlanWaveRequest\x122\n" +
 	"\x04wave\x18\x01 \x01(\v2\x1e.drainless.v1.StartWaveRequestR\x04wave\x12\x19\n" +
-	"\bpatch_ns\x18\x02 \x01(\x03R\apatchNs\"\xca\x04\n" +
+	"\bpatch_ns\x18\x02 \x01(\x03R\apatchNs\"\x89\x06\n" +
 	"\bWavePlan\x120\n" +
 	"\x06policy\x18\x01 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12\x1d\n" +
 	"\n" +
@@ -2326,7 +2361,11 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	" \x01(\x03R\x13estimatedDurationNs\x129\n" +
 	"\x19transfer_bytes_per_second\x18\v \x01(\x04R\x16transferBytesPerSecond\x12!\n" +
 	"\fsample_count\x18\f \x01(\rR\vsampleCount\x12*\n" +
-	"\x11stage_host_counts\x18\r \x03(\rR\x0fstageHostCounts\"\x91\x06\n" +
+	"\x11stage_host_counts\x18\r \x03(\rR\x0fstageHostCounts\x121\n" +
+	"\x15host_bytes_per_second\x18x \x01(\x04R\x12hostBytesPerSecond\x12,\n" +
+	"\x12throttled_vm_count\x18y \x01(\rR\x10throttledVmCount\x12,\n" +
+	"\x12throttled_vm_names\x18z \x03(\tR\x10throttledVmNames\x12.\n" +
+	"\x13unmeasured_vm_count\x18{ \x01(\rR\x11unmeasuredVmCount\"\x91\x06\n" +
 	"\x04Wave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.WaveStateR\x05state\x12\x16\n" +

@@ -112,7 +112,7 @@ func (m *Machine) isAttemptUndecided(attemptID uint64) bool {
 		m.record.State == stateRunning && m.attempt.failure == nil
 }
 
-// ReportProgress tells the controller that the transfer has finished a round.
+// ReportProgress tells the controller how far the pre-copy has come.
 func (m *Machine) ReportProgress(attemptID uint64) {
 	if m.isAttemptUndecided(attemptID) && m.attempt.phase <= apiv1.HandoffPhase_HANDOFF_PHASE_PRECOPY {
 		m.attempt.phase = apiv1.HandoffPhase_HANDOFF_PHASE_PRECOPY

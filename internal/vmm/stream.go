@@ -43,6 +43,10 @@ type Stream interface {
 	// SendBulk runs send as one of the few bulk copies that a host allows at once.
 	// Its chunks wait for the host's pauses, so the guest must not pause meanwhile.
 	SendBulk(send func() error) error
+	// BeginRound describes the round that starts now, for the operator.
+	BeginRound(remainingBytes, dirtyBytesPerSecond uint64)
+	// GetMaxThrottle returns the highest fraction that ReportThrottle may get.
+	GetMaxThrottle() float64
 	// ReportRound counts a finished round, and ReportThrottle the fraction of time
 	// for which the vCPUs are stopped from now on.
 	ReportRound()

@@ -30,6 +30,9 @@ var ErrIncompatible = errors.New("the host is incompatible with the VM")
 // ErrUnloadable marks a load that would fail on any host, for a state that the guest has caused.
 var ErrUnloadable = errors.New("the guest's driver has left a device in a state that cannot be migrated")
 
+// ErrCannotConverge marks a migration that would need more than Stream.GetMaxThrottle.
+var ErrCannotConverge = errors.New("the guest writes its memory too fast to migrate")
+
 // Capabilities describes a kind of VMM.
 type Capabilities struct {
 	Name string

@@ -90,6 +90,7 @@ type Transfer struct {
 	// throttle is the current fraction. metrics.ThrottledNs has the time before throttleTime.
 	throttle     float64
 	throttleTime time.Time
+	round        round
 	// forwarder is nil until the pause is confirmed.
 	forwarder *volume.Forwarder
 }
@@ -159,7 +160,9 @@ func (t *Transfer) sendGuest(guest vmm.Instance, volumes *volume.Set) (err error
 		return err
 	}
 	options := vmm.MigrationOptions{Command: command, MemoryBytes: command.Assignment.Spec.MemoryBytes, MaxPause: t.config.MaxPause, MustDrain: t.mustDrain()}
-	if err := guest.Migrate(t.ctx, t, options); err != nil {
+	if err := guest.Migrate(t.ctx, t, options); errors.Is(err, vmm.ErrCannotConverge) {
+		return &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: err}
+	} else if err != nil {
 		return handoff.AttributeError(handoff.SideSource, err)
 	}
 	var roundTrip time.Duration
@@ -274,6 +277,11 @@ func (t *Transfer) ReportThrottle(fraction float64) {
 	})
 }
 
+// GetMaxThrottle implements vmm.Stream.
+func (t *Transfer) GetMaxThrottle() float64 {
+	return t.config.Command.Options.GetMaxThrottleOrDefault()
+}
+
 // LimitDiskReads implements vmm.Stream.
 func (t *Transfer) LimitDiskReads(bytesPerSecond uint64) { t.volumes.LimitReads(bytesPerSecond) }
 
@@ -323,7 +331,9 @@ func (t *Transfer) BeginPause() error {
 	}
 	t.pauseTime = t.config.Scheduler.Now()
 	t.ReportThrottle(0)
-	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.PauseStartUnixNs = t.pauseTime.UnixNano() })
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
+		metrics.PauseStartUnixNs, metrics.Progress = t.pauseTime.UnixNano(), nil
+	})
 	return attributeToLink(t.link.BeginPause())
 }
 

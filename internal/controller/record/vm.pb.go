@@ -172,7 +172,11 @@ type Vm struct {
 	StoppedGrantNumber uint32     `protobuf:"varint,15,opt,name=stopped_grant_number,json=stoppedGrantNumber,proto3" json:"stopped_grant_number,omitempty"`
 	StopScope          *StopScope `protobuf:"bytes,16,opt,name=stop_scope,json=stopScope,proto3" json:"stop_scope,omitempty"`
 	AutoRestart        bool       `protobuf:"varint,17,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
-	Staleness          Staleness  `protobuf:"varint,18,opt,name=staleness,proto3,enum=drainless.record.v1.Staleness" json:"staleness,omitempty"`
+	MaxThrottle        *float64   `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
+	// From the last attempt that finished a round.
+	DirtyBytesPerSecond *uint64   `protobuf:"varint,121,opt,name=dirty_bytes_per_second,json=dirtyBytesPerSecond,proto3,oneof" json:"dirty_bytes_per_second,omitempty"`
+	WasThrottled        bool      `protobuf:"varint,122,opt,name=was_throttled,json=wasThrottled,proto3" json:"was_throttled,omitempty"`
+	Staleness           Staleness `protobuf:"varint,18,opt,name=staleness,proto3,enum=drainless.record.v1.Staleness" json:"staleness,omitempty"`
 	// The VM may have been stopped or deleted since this record, so only an operator may start it.
 	NeedsManualStart bool `protobuf:"varint,40,opt,name=needs_manual_start,json=needsManualStart,proto3" json:"needs_manual_start,omitempty"`
 	// The latest consecutive grants of attempts after which the source kept the VM. No copy runs under one.
@@ -342,6 +346,27 @@ func (x *Vm) GetStopScope() *StopScope {
 func (x *Vm) GetAutoRestart() bool {
 	if x != nil {
 		return x.AutoRestart
+	}
+	return false
+}
+
+func (x *Vm) GetMaxThrottle() float64 {
+	if x != nil && x.MaxThrottle != nil {
+		return *x.MaxThrottle
+	}
+	return 0
+}
+
+func (x *Vm) GetDirtyBytesPerSecond() uint64 {
+	if x != nil && x.DirtyBytesPerSecond != nil {
+		return *x.DirtyBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Vm) GetWasThrottled() bool {
+	if x != nil {
+		return x.WasThrottled
 	}
 	return false
 }
@@ -972,8 +997,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xb1\n" +
-	"\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xe4\v\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
@@ -993,7 +1017,10 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x14stopped_grant_number\x18\x0f \x01(\rR\x12stoppedGrantNumber\x12=\n" +
 	"\n" +
 	"stop_scope\x18\x10 \x01(\v2\x1e.drainless.record.v1.StopScopeR\tstopScope\x12!\n" +
-	"\fauto_restart\x18\x11 \x01(\bR\vautoRestart\x12<\n" +
+	"\fauto_restart\x18\x11 \x01(\bR\vautoRestart\x12&\n" +
+	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01\x128\n" +
+	"\x16dirty_bytes_per_second\x18y \x01(\x04H\x01R\x13dirtyBytesPerSecond\x88\x01\x01\x12#\n" +
+	"\rwas_throttled\x18z \x01(\bR\fwasThrottled\x12<\n" +
 	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\x12,\n" +
 	"\x12needs_manual_start\x18( \x01(\bR\x10needsManualStart\x12D\n" +
 	"\rfailed_grants\x18) \x01(\v2\x1f.drainless.record.v1.GrantRangeR\ffailedGrants\x12%\n" +
@@ -1004,7 +1031,9 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\fstop_failure\x18> \x01(\tR\vstopFailure\x125\n" +
 	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12,\n" +
 	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\x12)\n" +
-	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSourcesJ\x04\b@\x10A\"^\n" +
+	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSourcesB\x0f\n" +
+	"\r_max_throttleB\x19\n" +
+	"\x17_dirty_bytes_per_secondJ\x04\b@\x10A\"^\n" +
 	"\vWaveArrival\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
 	"\n" +
@@ -1111,6 +1140,7 @@ func file_internal_controller_record_vm_proto_init() {
 	if File_internal_controller_record_vm_proto != nil {
 		return
 	}
+	file_internal_controller_record_vm_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,6 +1,10 @@
 package precopy
 
-import "time"
+import (
+	"time"
+
+	apiv1 "drainless/api/v1"
+)
 
 // journal/decisions/convergence.md compares these rules with others.
 const (
@@ -23,7 +27,7 @@ const (
 	// that leaves most memory dirty uses the clean share, or at least minThrottleFactor.
 	throttleFactor    = 0.6
 	minThrottleFactor = 0.2
-	maxThrottle       = 0.99
+	maxThrottle       = apiv1.DefaultMaxThrottle
 	// A throttled guest's disk reads may use at least this share of the link.
 	minReadShare = 0.05
 )
@@ -36,6 +40,9 @@ type convergence struct {
 	// budget is the time that the last pages may take.
 	budget      time.Duration
 	memoryBytes uint64
+	// throttleLimit is the operator's bound on throttle. cannotConverge is set once it is too low.
+	throttleLimit  float64
+	cannotConverge bool
 	// bytesPerSecond is the best rate of any round. Short rounds are dominated by
 	// the round trip, and slow ones by other work.
 	bytesPerSecond float64
@@ -55,7 +62,7 @@ type convergence struct {
 }
 
 func newConvergence(budget time.Duration, memoryBytes uint64) *convergence {
-	return &convergence{budget: budget, memoryBytes: memoryBytes, acceptedBytes: negligibleBytes}
+	return &convergence{budget: budget, memoryBytes: memoryBytes, acceptedBytes: negligibleBytes, throttleLimit: maxThrottle}
 }
 
 // recordRound takes the dirty set at the end of the round.
@@ -73,14 +80,14 @@ func (c *convergence) getMaxIdleTime() time.Duration {
 }
 
 // shouldPause reports whether to pause with dirtyBytes left. If not, it may have
-// raised c.throttle, and a round must precede the next call. isUrgent does not
+// raised c.throttle or set c.cannotConverge, and a round must precede the next call. isUrgent does not
 // wait for the dirty set to stop shrinking.
 func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 	budgetBytes := uint64(c.bytesPerSecond * c.budget.Seconds())
 	switch fitsBudget := dirtyBytes <= budgetBytes; {
 	case dirtyBytes <= c.acceptedBytes, isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes):
 		return true
-	case !fitsBudget && c.cleanShare < 0.5 && c.throttle < maxThrottle:
+	case !fitsBudget && c.cleanShare < 0.5 && c.throttle < c.throttleLimit:
 		// Each round spent on confirming this would send most of the memory again.
 		c.raiseThrottle(max(minThrottleFactor, c.cleanShare), dirtyBytes)
 	case c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes):
@@ -93,6 +100,9 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 	case !c.countStalledRound(dirtyBytes):
 	case c.throttle == maxThrottle:
 		return true // The pause deadline decides whether the rest fits.
+	case c.throttle == c.throttleLimit:
+		c.cannotConverge = dirtyBytes > urgentBudgetFactor*budgetBytes
+		return !c.cannotConverge
 	default:
 		c.raiseThrottle(throttleFactor, dirtyBytes)
 	}
@@ -119,6 +129,6 @@ func (c *convergence) restartStallCount(dirtyBytes uint64) {
 }
 
 func (c *convergence) raiseThrottle(runningTimeFactor float64, dirtyBytes uint64) {
-	c.throttle = min(maxThrottle, 1-(1-c.throttle)*runningTimeFactor)
+	c.throttle = min(c.throttleLimit, 1-(1-c.throttle)*runningTimeFactor)
 	c.restartStallCount(dirtyBytes)
 }

@@ -4,7 +4,10 @@ package precopy
 
 import (
 	"context"
+	"fmt"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"drainless/internal/vmm"
 )
@@ -30,24 +33,32 @@ type Copier struct {
 	policy *convergence
 	// throttle is the fraction that was last passed to SetThrottle.
 	throttle float64
+	// remainingBytes were dirty after the last round, and dirtyBytesPerSecond is their share of its duration.
+	remainingBytes, dirtyBytesPerSecond uint64
 }
 
 // NewCopier returns a Copier whose last pages may take budget.
 func NewCopier(memory Memory, stream vmm.Stream, memoryBytes uint64, budget time.Duration) *Copier {
-	return &Copier{memory: memory, stream: stream, policy: newConvergence(budget, memoryBytes)}
+	policy := newConvergence(budget, memoryBytes)
+	policy.throttleLimit = stream.GetMaxThrottle()
+	return &Copier{memory: memory, stream: stream, policy: policy, remainingBytes: memoryBytes}
 }
 
 // SendRound returns once the destination has applied the round, so that no
 // pre-copy data is queued ahead of the pause.
 func (c *Copier) SendRound(ctx context.Context) error {
 	startTime, startBytes := time.Now(), c.stream.GetSentBytes()
+	c.stream.BeginRound(c.remainingBytes, c.dirtyBytesPerSecond)
 	if err := c.memory.SendRound(ctx); err != nil {
 		return err
 	}
 	if _, err := c.stream.WaitForChunkAck(); err != nil {
 		return err
 	}
-	c.policy.recordRound(c.stream.GetSentBytes()-startBytes, c.memory.GetRemainingBytes(), startTime, time.Since(startTime))
+	duration := time.Since(startTime)
+	c.remainingBytes = c.memory.GetRemainingBytes()
+	c.dirtyBytesPerSecond = uint64(float64(c.remainingBytes) / max(duration, time.Microsecond).Seconds())
+	c.policy.recordRound(c.stream.GetSentBytes()-startBytes, c.remainingBytes, startTime, duration)
 	c.stream.ReportRound()
 	return nil
 }
@@ -56,6 +67,10 @@ func (c *Copier) SendRound(ctx context.Context) error {
 // budget. isUrgent does not wait for the dirty set to stop shrinking.
 func (c *Copier) Converge(ctx context.Context, isUrgent bool) error {
 	for !c.policy.shouldPause(c.memory.GetRemainingBytes(), isUrgent) {
+		if c.policy.cannotConverge {
+			return fmt.Errorf("%w within a --max-throttle of %.3g%%: each round leaves about %s dirty, and the link sends %s/s; it keeps running",
+				vmm.ErrCannotConverge, 100*c.policy.throttleLimit, humanize.IBytes(c.remainingBytes), humanize.IBytes(uint64(c.policy.bytesPerSecond)))
+		}
 		if c.throttle != c.policy.throttle {
 			c.throttle = c.policy.throttle
 			c.stream.ReportThrottle(c.throttle)
