@@ -40,8 +40,6 @@ const (
 	// SilenceTimeout is how long either side waits for a message before it ends the stream.
 	SilenceTimeout = 6 * time.Second
 
-	minBackoff = 20 * time.Millisecond
-	maxBackoff = 2 * time.Second
 	// MaxConnectTimeout bounds the timeout of a connection's setup. That doubles from
 	// SilenceTimeout while it expires, so that a node can outwait a controller's backlog.
 	MaxConnectTimeout = 20 * time.Second
@@ -107,7 +105,7 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 		logger = slog.New(slog.DiscardHandler)
 	}
 	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
-	backoff, connectTimeout := minBackoff, SilenceTimeout
+	pacer := newRedialPacer(len(config.Addresses))
 	isFailureLogged, state := false, &linkState{positions: openPositionFile(config.PositionPath, logger)}
 	if config.PositionPath != "" {
 		var saver sync.WaitGroup
@@ -117,35 +115,27 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	loggedCause, refusalLog := "", &rate.Sometimes{Interval: time.Minute}
 	// A new order for each round could try a silent controller twice in a row.
 	order := rand.Perm(len(config.Addresses))
-	for {
-		for _, index := range order {
-			address := config.Addresses[index]
-			wasAnswered, err := runConnection(ctx, config, address, connectTimeout, state, open, serve)
-			if ctx.Err() != nil {
-				return nil
-			}
-			isRefused := status.Code(err) == codes.FailedPrecondition
-			if wasAnswered && !isRefused {
-				backoff, connectTimeout, isFailureLogged = minBackoff, SilenceTimeout, false
-			} else if errors.Is(err, errSilent) {
-				connectTimeout = min(2*connectTimeout, MaxConnectTimeout)
-			}
-			if isRefused {
-				cause := status.Convert(err).Message()
-				config.Telemetry.SetReadinessCheck(func() error { return errors.New(cause) })
-				if cause != loggedCause {
-					loggedCause, refusalLog = cause, &rate.Sometimes{Interval: time.Minute}
-				}
-				refusalLog.Do(func() { logger.Error("the controller refuses this node", "cause", cause) })
-			} else if !isFailureLogged {
-				logger.Info("controller stream ended; reconnecting", "address", address, "error", err)
-				isFailureLogged = true
-			}
-		}
-		if clock.Sleep(ctx, backoff/2+rand.N(backoff/2)) != nil {
+	for dialCount := 0; ; dialCount++ {
+		address, startTime := config.Addresses[order[dialCount%len(order)]], time.Now()
+		wasAnswered, err := runConnection(ctx, config, address, pacer.connectTimeout, state, open, serve)
+		if ctx.Err() != nil {
 			return nil
 		}
-		backoff = min(backoff*3/2, maxBackoff)
+		isRefused := status.Code(err) == codes.FailedPrecondition
+		if isRefused {
+			cause := status.Convert(err).Message()
+			config.Telemetry.SetReadinessCheck(func() error { return errors.New(cause) })
+			if cause != loggedCause {
+				loggedCause, refusalLog = cause, &rate.Sometimes{Interval: time.Minute}
+			}
+			refusalLog.Do(func() { logger.Error("the controller refuses this node", "cause", cause) })
+		} else if wasAnswered || !isFailureLogged {
+			logger.Info("controller stream ended; reconnecting", "address", address, "error", err)
+			isFailureLogged = true
+		}
+		if clock.Sleep(ctx, pacer.chooseDelay(wasAnswered && !isRefused, time.Since(startTime), err)) != nil {
+			return nil
+		}
 	}
 }
 

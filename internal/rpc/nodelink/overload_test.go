@@ -2,7 +2,6 @@ package nodelink_test
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/transport"
-	"drainless/internal/testing/knownissue"
 )
 
 // The heartbeats of sharedHostCount hosts take half of their sharedCPU.
@@ -91,9 +89,5 @@ func TestHostsWithEnoughCPUTimeStopReconnecting(t *testing.T) {
 }
 
 func TestHostsThatLackCPUTimeStopReconnecting(t *testing.T) {
-	var violation error
-	if dialCount := countLateDials(t, 50*heartbeatCPUTime); dialCount > 0 {
-		violation = fmt.Errorf("%d hosts dialled %d times in the fifth minute after the failover", sharedHostCount, dialCount)
-	}
-	knownissue.ExpectIntermittentFailure(t, "overloaded-hosts-reconnect-forever", violation)
+	require.Zero(t, countLateDials(t, 50*heartbeatCPUTime))
 }
