@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/backup"
-	"drainless/internal/testing/knownissue"
 )
 
 func (p *process) restartWithMembers(members ...*process) {
@@ -87,16 +85,9 @@ func TestControllerMovesToAnotherAddress(t *testing.T) {
 
 func TestSingleControllerGrowsToThree(t *testing.T) {
 	t.Parallel()
-	require.NotContains(t, addTwoControllers(t), "member count is unequal\nexited")
-}
-
-func TestAddedControllerJoinsDespiteAnEmptyPeer(t *testing.T) {
-	t.Parallel()
-	var violation error
-	if strings.Contains(addTwoControllers(t), "cannot fetch cluster info from peer urls") {
-		violation = errors.New("a new controller has exited")
-	}
-	knownissue.ExpectIntermittentFailure(t, "added-controller-asks-empty-peer", violation)
+	log := addTwoControllers(t)
+	require.NotContains(t, log, "member count is unequal\nexited")
+	require.NotContains(t, log, "cannot fetch cluster info from peer urls")
 }
 
 // addTwoControllers grows a new cluster from one controller to three, and returns the logs of the added ones.

@@ -118,9 +118,8 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 	}
 	quorumWait := newStartWait(config)
 	etcd, err := startServer(config, etcdConfig, len(peerAddresses) > 1)
-	if err != nil && strings.HasSuffix(err.Error(), "member count is unequal") {
-		// Only a member without data compares its list with the cluster's, and etcd has no value for that error.
-		config.Logger.Warn("the members of etcd changed while this one joined; joining again")
+	if err != nil && isJoinRace(err) {
+		config.Logger.Warn("a peer was starting or the members changed while this one joined; joining again")
 		return startEtcd(ctx, config, peerAddresses)
 	} else if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
@@ -141,6 +140,11 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 		return startEtcd(ctx, config, peerAddresses)
 	}
 	return nil, err
+}
+
+// isJoinRace reports whether a member without data has asked an empty peer for the members, or has met a change of them. etcd has no values for these errors.
+func isJoinRace(err error) bool {
+	return strings.HasSuffix(err.Error(), "member count is unequal") || strings.HasPrefix(err.Error(), "cannot fetch cluster info from peer urls")
 }
 
 // Stopped is closed when the member has stopped, also by itself.
