@@ -248,7 +248,11 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 		return source.isConnected()
 	}
 	if !k.isSent() {
-		if permit, err := v.grants.Authorize(grants.ForGrant); !c.waitForGrants(v, err) {
+		canStart := !source.isConnected() || hasCopy(report) && report.GrantNumber < a.GrantNumber
+		if permit, err := v.grants.Authorize(grants.ForGrant); err != nil && !canStart {
+			// Restored records have an attempt that ended long ago. Its end must not wait for a grant.
+			k.session, k.sendTime = source.session, c.clock.Now()
+		} else if !c.waitForGrants(v, err) {
 			c.sendOnce(k, func() *nodepb.HostCommand {
 				return &nodepb.HostCommand{Body: &nodepb.HostCommand_Migrate{Migrate: &nodepb.StartAttempt{
 					Assignment: v.buildAssignment(permit, ownership.GetDestinationHolder(a.stored), a.Source), Options: a.Options,

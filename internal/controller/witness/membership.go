@@ -20,6 +20,7 @@ func (t *Tracker) UpdateWitnesses(isEligible func(name string, incarnation uint6
 	if t.phase != phaseOpen || t.isStopped() {
 		return
 	}
+	t.settle() // A witness on another machine may have timed out.
 	witnesses := t.lineage.Witnesses
 	if t.lineage.IsUnused && t.isUnwitnessed() {
 		// The first store nodes of a new cluster may be replaced together.

@@ -35,6 +35,8 @@ type hook struct {
 	claimID uint64
 	// hasEnded is set once the machine's new boot has begun.
 	hasEnded bool
+	// wasConfirmedDown states that the machine is off, although only its host is.
+	wasConfirmedDown bool
 }
 
 // getOrigin returns the machine of the host or store node with that name. Those with equal indexes may share one.
@@ -102,13 +104,18 @@ func (r *waveRunner) claimHosts(waveID uint64) {
 		if err != nil || len(response.Names) == 0 {
 			return
 		}
+		var hooks []*hook
+		for _, name := range response.Names {
+			view, _ := leader.GetHost(&apiv1.GetHostRequest{Name: name}) // It exists.
+			hooks = append(hooks, &hook{host: r.findHost(name), claimID: request.RequestId, wasConfirmedDown: view.IsConfirmedDown})
+		}
 		r.controller.answerCall(func() {
 			if r.claimID != request.RequestId {
 				return
 			}
 			r.claimID = 0
-			for _, name := range response.Names {
-				r.runHook(&hook{host: r.findHost(name), claimID: request.RequestId})
+			for _, k := range hooks {
+				r.runHook(k)
 			}
 		})
 	})
@@ -144,7 +151,7 @@ func (r *waveRunner) checkReleasedVoters() {
 		var released []string
 		for _, k := range r.hooks {
 			for _, node := range r.listStoresOnMachine(k.host) {
-				if !k.hasEnded && slices.ContainsFunc(seg.latest.Members[:], func(member vdisk.Member) bool { return member.Node == node.Name }) {
+				if !k.hasEnded && !k.wasConfirmedDown && slices.ContainsFunc(seg.latest.Members[:], func(member vdisk.Member) bool { return member.Node == node.Name }) {
 					released = append(released, node.Name)
 				}
 			}
