@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -119,7 +120,7 @@ func connectRemote(addresses []string, pkiDirectory string) (*apiclient.Client, 
 	if pkiDirectory == "" {
 		return nil, FormatUsageError("--controllers needs --pki-directory or $%s, with the operator's credentials", pkiDirectoryVariable)
 	}
-	credentials, err := LoadCredentials(pkiDirectory, pki.RoleOperator)
+	credentials, err := LoadCredentials(pkiDirectory, pki.RoleOperator, pki.RoleViewer)
 	if err != nil {
 		return nil, err
 	}
@@ -143,12 +144,12 @@ func ConnectLocal(directory string) (*apiclient.Client, error) {
 }
 
 // LoadCredentials loads the value of --pki-directory and checks its role.
-func LoadCredentials(directory string, role pki.Role) (*pki.Credentials, error) {
+func LoadCredentials(directory string, role pki.Role, otherRoles ...pki.Role) (*pki.Credentials, error) {
 	credentials, err := pki.Load(directory)
 	if err != nil {
 		return nil, FormatUsageError("--pki-directory: %w", err)
 	}
-	if identity := credentials.Identity(); identity.Role != role {
+	if identity := credentials.Identity(); identity.Role != role && !slices.Contains(otherRoles, identity.Role) {
 		return nil, FormatUsageError("--pki-directory %s has the certificate of %s, expected the role %s", directory, identity, role)
 	}
 	return credentials, nil

@@ -46,7 +46,7 @@ func parseIdentity(arguments []string) (pki.Identity, error) {
 }
 
 func newPKIIssueCommand() *cobra.Command {
-	command := &cobra.Command{Use: "issue ROLE NAME", Short: "Write the credentials of a controller, host, store or operator", Args: CheckArguments}
+	command := &cobra.Command{Use: "issue ROLE NAME", Short: "Write the credentials of a controller, host, store, operator or viewer", Args: CheckArguments}
 	authorityDirectory := bindRequiredFlag(command, "authority-directory", "directory that 'pki init' created")
 	directory := bindRequiredFlag(command, "pki-directory", "directory for the credentials; earlier ones are replaced")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -88,8 +88,8 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
 	})
 	d.service = &leader.Service{Name: name, Election: election}
-	options := config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
-	options = append(options, listGuardOptions()...)
+	options := config.Transport.GetServerOptions(clientRoles...)
+	options = append(options, listGuardOptions(config.Logger)...)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
 	// A fixed window keeps a gateway's backlog in its own queue, where it can see it.
 	server := grpc.NewServer(append(options, grpc.ReadBufferSize(0), grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(streamWindowBytes))...)

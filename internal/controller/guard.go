@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/access"
 	"drainless/internal/controller/leader"
 	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/nodepb"
@@ -23,30 +25,32 @@ import (
 // A decoded message can take 40 times its size. A list of 40,000 names has up to 2.6 MiB.
 const maxRequestBytes = 4 << 20
 
-var rolesByService = map[string]pki.Role{
-	apiv1.OperatorService_ServiceDesc.ServiceName: pki.RoleOperator,
-	apiv1.BackupService_ServiceDesc.ServiceName:   pki.RoleOperator,
-	nodepb.HostService_ServiceDesc.ServiceName:    pki.RoleHost,
-	nodepb.StoreService_ServiceDesc.ServiceName:   pki.RoleStore,
-	relay.RelayService_ServiceDesc.ServiceName:    pki.RoleController,
+var clientRoles = []pki.Role{pki.RoleOperator, pki.RoleViewer, pki.RoleHost, pki.RoleStore, pki.RoleController}
+
+var rolesByService = map[string][]pki.Role{
+	apiv1.OperatorService_ServiceDesc.ServiceName: {pki.RoleOperator, pki.RoleViewer},
+	apiv1.BackupService_ServiceDesc.ServiceName:   {pki.RoleOperator},
+	nodepb.HostService_ServiceDesc.ServiceName:    {pki.RoleHost},
+	nodepb.StoreService_ServiceDesc.ServiceName:   {pki.RoleStore},
+	relay.RelayService_ServiceDesc.ServiceName:    {pki.RoleController},
 }
 
 // listGuardOptions returns the options that refuse a bad request before it is decoded or applied.
-func listGuardOptions() []grpc.ServerOption {
+func listGuardOptions(logger *slog.Logger) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.InTapHandle(checkServiceRole),
 		grpc.ForceServerCodecV2(boundedCodec{encoding.GetCodecV2(grpcproto.Name)}),
-		grpc.ChainUnaryInterceptor(leader.RefuseUnknownFields),
+		grpc.ChainUnaryInterceptor((&access.AuditLog{Logger: logger}).LogCall, access.RestrictViewers, leader.RefuseUnknownFields),
 	}
 }
 
 func checkServiceRole(ctx context.Context, info *tap.Info) (context.Context, error) {
 	service, _, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
-	role, isServed := rolesByService[service]
+	roles, isServed := rolesByService[service]
 	if !isServed {
 		return ctx, nil // gRPC refuses it without reading a message.
 	}
-	_, err := transport.RequireRole(ctx, role)
+	_, err := transport.RequireRole(ctx, roles...)
 	return ctx, err
 }
 

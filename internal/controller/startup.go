@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
 
@@ -23,7 +22,7 @@ func (d *daemon) serveCause(listener net.Listener, getCause func() error) (stop 
 	if err != nil {
 		return nil, err
 	}
-	options := d.config.Transport.GetServerOptions(pki.RoleOperator, pki.RoleHost, pki.RoleStore, pki.RoleController)
+	options := d.config.Transport.GetServerOptions(clientRoles...)
 	server := grpc.NewServer(append(options, grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Error(codes.Unavailable, getCause().Error())
 	}))...)

@@ -5,7 +5,6 @@ package leader
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,12 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/access"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/witness"
 	"drainless/internal/platform/clock"
-	"drainless/internal/rpc/pki"
-	"drainless/internal/rpc/transport"
 )
 
 // EmptyRecordsDelay is longer than a node's wait between two connection attempts. Records without witnesses, such as empty ones, are open
@@ -31,11 +29,8 @@ const minStoreCount = 3
 
 var errAwaitingReports = status.Error(codes.Unavailable, "the leader has just started, and waits for the store nodes to check its records")
 
-// admitOperator returns the leader, whose records may be closed.
-func (s *Service) admitOperator(ctx context.Context) (*Leader, error) {
-	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
-		return nil, err
-	}
+// getElectedLeader returns the leader, whose records may be closed.
+func (s *Service) getElectedLeader() (*Leader, error) {
 	switch l := s.Elected.Load(); {
 	case l == nil:
 		return nil, errNotLeader
@@ -47,7 +42,7 @@ func (s *Service) admitOperator(ctx context.Context) (*Leader, error) {
 }
 
 func (s *Service) admitCall(ctx context.Context) (*Leader, error) {
-	l, err := s.admitOperator(ctx)
+	l, err := s.getElectedLeader()
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +60,7 @@ func (s *Service) admitCall(ctx context.Context) (*Leader, error) {
 
 func isReadCall(ctx context.Context) bool {
 	method, _ := grpc.Method(ctx)
-	return strings.Contains(method, "/Get") || strings.Contains(method, "/List")
+	return access.IsReadMethod(method)
 }
 
 // isAwaitingReports is true while the nodes that are running may not have reached a new leader yet.
@@ -120,7 +115,7 @@ func (s *Service) WaitAndCheckRecords(ctx context.Context) error {
 }
 
 func (s *Service) GetClusterStatus(ctx context.Context, _ *apiv1.GetClusterStatusRequest) (result *apiv1.ClusterStatus, err error) {
-	l, err := s.admitOperator(ctx)
+	l, err := s.getElectedLeader()
 	if err != nil {
 		return nil, err
 	}
@@ -162,8 +157,8 @@ func newClosedStatus(records []record.Record) *apiv1.ClusterStatus {
 	return result
 }
 
-func (s *Service) ReconcileCluster(ctx context.Context, request *apiv1.ReconcileClusterRequest) (*apiv1.Reconciliation, error) {
-	l, err := s.admitOperator(ctx)
+func (s *Service) ReconcileCluster(_ context.Context, request *apiv1.ReconcileClusterRequest) (*apiv1.Reconciliation, error) {
+	l, err := s.getElectedLeader()
 	if err != nil {
 		return nil, err
 	}

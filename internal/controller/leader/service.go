@@ -45,10 +45,7 @@ func serveCall[Request, Response any](ctx context.Context, s *Service, request R
 }
 
 // GetLeader implements apiv1.OperatorServiceServer, as do the methods below.
-func (s *Service) GetLeader(ctx context.Context, _ *apiv1.GetLeaderRequest) (*apiv1.GetLeaderResponse, error) {
-	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
-		return nil, err
-	}
+func (s *Service) GetLeader(context.Context, *apiv1.GetLeaderRequest) (*apiv1.GetLeaderResponse, error) {
 	leadership, isLive, _ := s.Election.GetLeader()
 	if !isLive {
 		return &apiv1.GetLeaderResponse{Problem: s.Election.GetProblem()}, nil

@@ -22,9 +22,11 @@ const (
 	RoleHost       Role = "host"
 	RoleStore      Role = "store"
 	RoleOperator   Role = "operator"
+	// RoleViewer may only read through the operator API.
+	RoleViewer Role = "viewer"
 )
 
-var allRoles = []Role{RoleController, RoleHost, RoleStore, RoleOperator}
+var allRoles = []Role{RoleController, RoleHost, RoleStore, RoleOperator, RoleViewer}
 
 // GetServerName returns the DNS name in every certificate of the role.
 func (r Role) GetServerName() string { return string(r) + ".drainless.internal" }
