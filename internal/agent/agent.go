@@ -176,8 +176,7 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 		ReleaseMark:    releaseMark,
 		Networks:       slices.Sorted(maps.Keys(a.config.Networks)),
 
-		CanReportQemuSupport: true,
-		NetworkStatuses:      a.listBriefNetworkStatuses(),
+		NetworkStatuses: a.listBriefNetworkStatuses(),
 	}
 	for _, v := range a.listVMs() {
 		v.update(func(machine *handoff.Machine) {
@@ -188,6 +187,7 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 		})
 	}
 	a.addDamageToHello(hello)
+	a.addVMMsToHello(session, hello)
 	return hello
 }
 

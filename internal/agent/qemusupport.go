@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"time"
@@ -14,8 +15,13 @@ import (
 	"drainless/internal/vmm/qemu"
 )
 
-// qemuProbeInterval bounds the age of a report, since a package upgrade replaces QEMU under a running agent.
-const qemuProbeInterval = time.Minute
+const (
+	// qemuPollInterval is how soon the agent notices that a package upgrade has replaced QEMU's files.
+	qemuPollInterval = 2 * time.Second
+	// qemuProbeInterval bounds the age of a report otherwise, and qemuRetryInterval that of a failed probe.
+	qemuProbeInterval = 10 * time.Minute
+	qemuRetryInterval = 30 * time.Second
+)
 
 // qemuSupportReporter keeps the controller's view of this host's QEMU current, once a controller has asked for it.
 type qemuSupportReporter struct {
@@ -24,7 +30,7 @@ type qemuSupportReporter struct {
 	probeMutex sync.Mutex
 
 	mutex sync.Mutex
-	// session is the last one that has asked, and support the last result. Both may be nil.
+	// session is the latest, once a controller has asked, and support the last result. Both may be nil.
 	session *controlSession
 	support *apiv1.QemuSupport
 }
@@ -42,23 +48,44 @@ func (a *agent) watchQEMUSupport(session *controlSession) {
 	defer r.mutex.Unlock()
 	r.session = session
 	r.sendReport()
-	r.startOnce.Do(func() {
-		go func() {
-			for ; ; time.Sleep(qemuProbeInterval) {
-				a.refreshQEMUSupport(context.Background())
-			}
-		}()
-	})
+	r.startOnce.Do(func() { go a.pollQEMUSupport() })
 }
 
-// refreshQEMUSupport reports a change. It does nothing before the first watchQEMUSupport.
-func (a *agent) refreshQEMUSupport(ctx context.Context) {
+func (a *agent) pollQEMUSupport() {
+	var probedFiles string
+	var nextProbeTime time.Time
+	for ; ; time.Sleep(qemuPollInterval) {
+		if files := qemu.DescribeFiles(a.config.QEMU); files != probedFiles || time.Now().After(nextProbeTime) {
+			interval := qemuRetryInterval
+			if a.refreshQEMUSupport(context.Background()) {
+				interval = qemuProbeInterval
+			}
+			probedFiles, nextProbeTime = files, time.Now().Add(interval)
+		}
+	}
+}
+
+// addVMMsToHello says which VMMs the host has, and queues the last report behind the Hello.
+func (a *agent) addVMMsToHello(session *controlSession, hello *nodepb.HostHello) {
+	_, err := exec.LookPath(a.config.GuestBinary)
+	hello.CanReportQemuSupport, hello.LacksStandin = true, err != nil
+	r := &a.qemuSupport
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.session != nil {
+		r.session = session
+		r.sendReport()
+	}
+}
+
+// refreshQEMUSupport reports a change, and returns whether QEMU has run a guestless machine. It does nothing before the first watchQEMUSupport.
+func (a *agent) refreshQEMUSupport(ctx context.Context) (isUsable bool) {
 	r := &a.qemuSupport
 	r.mutex.Lock()
 	isWatched := r.session != nil
 	r.mutex.Unlock()
 	if !isWatched {
-		return
+		return false
 	}
 	r.probeMutex.Lock()
 	defer r.probeMutex.Unlock()
@@ -68,7 +95,7 @@ func (a *agent) refreshQEMUSupport(ctx context.Context) {
 	directory := filepath.Join(a.runtime.path, "probe")
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		a.logger.Warn("cannot probe QEMU, so the last report remains", "error", err)
-		return
+		return false
 	}
 	support := qemu.ProbeSupport(ctx, newDriversConfig(a.config).QEMU, directory)
 	r.mutex.Lock()
@@ -77,4 +104,5 @@ func (a *agent) refreshQEMUSupport(ctx context.Context) {
 		r.support = support
 		r.sendReport()
 	}
+	return ctx.Err() == nil && len(support.MachineTypes) > 0
 }

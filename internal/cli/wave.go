@@ -54,7 +54,7 @@ func newWavePlanCommand() *cobra.Command {
 			return err
 		}
 		if err = printPlan(command, plan, patchTime); err == nil && plan.BlockerCount > 0 {
-			err = fmt.Errorf("%d VMs or hosts would block the wave", plan.BlockerCount)
+			err = fmt.Errorf("no plan found: %d VMs or hosts would block the wave", plan.BlockerCount)
 		}
 		return err
 	})

@@ -115,7 +115,7 @@ func testPatchedHost(t *testing.T, c *testCluster) {
 	v.restartAgent(func() {})
 	v.migrateToQEMU(c.qemuVersion, "")
 
-	for model, cause := range map[string]string{"Skylake-Server": "pcid.* of --cpu-model Skylake-Server", "Unknown": "unable to find CPU model"} {
+	for model, cause := range map[string]string{"Skylake-Server": "lacks .*--cpu-model Skylake-Server", "Unknown": "lacks --cpu-model Unknown|unable to find CPU model"} {
 		output, err := c.tryCommand("vm", "create", model, "--vmm=qemu", "--accelerator=tcg", "--memory=16MiB", "--vcpus=8", "--cpu-model="+model)
 		require.Error(t, err)
 		require.Regexp(t, cause, output)

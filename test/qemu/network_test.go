@@ -253,12 +253,12 @@ func TestNetworkProgramPlacementAndVersionChange(t *testing.T) {
 	require.Contains(t, c.runCommand("host", "show", "host-1"), "switched,test")
 
 	for expected, command := range map[string]string{
-		"only a QEMU VM can have a NIC":              "create other --nic=test",
-		"expected a unicast one":                     "create other --vmm=qemu --nic=test,mac=01:00:5e:10:00:01",
-		"expected NETWORK[,mac=MAC]":                 "create other --vmm=qemu --nic=test,mtu=9000",
-		"has network absent":                         "create other --vmm=qemu --nic=absent",
-		`VM "linux" already has the MAC address`:     "create other --vmm=qemu --nic=switched,mac=" + guestMACAddress,
-		"host host-2 does not have network switched": "migrate linux --to=host-2",
+		"only a QEMU VM can have a NIC":                                     "create other --nic=test",
+		"expected a unicast one":                                            "create other --vmm=qemu --nic=test,mac=01:00:5e:10:00:01",
+		"expected NETWORK[,mac=MAC]":                                        "create other --vmm=qemu --nic=test,mtu=9000",
+		"has no working network absent":                                     "create other --vmm=qemu --nic=absent",
+		`VM "linux" already has the MAC address`:                            "create other --vmm=qemu --nic=switched,mac=" + guestMACAddress,
+		"host host-2 cannot run the VM: it has no working network switched": "migrate linux --to=host-2",
 	} {
 		output, err := c.tryCommand(strings.Fields("vm " + command)...)
 		require.Error(t, err, output)

@@ -175,7 +175,7 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 	case machine.IsOutOfService(h.Host):
 		return newStateError("host %s is cordoned", h.Name)
 	}
-	if err := checkHostCapacity(h, v); err != nil {
+	if err := c.checkHostCapacity(h, v); err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return nil

@@ -107,7 +107,7 @@ func (c *Core) chooseStartTarget(v *vm, permit grants.Permit) bool {
 		c.scheduleReconcile(v, v.retryTime)
 		return false
 	}
-	target, err := c.chooseHost(v, start.RequestedHost, []string{start.FailedHost})
+	target, err := c.chooseStartHost(v)
 	if err != nil && !c.isWarm {
 		// A host that can take the VM may not have reported yet.
 		v.wait = lifecycle.NewWait(lifecycle.WaitForPlacement, err.Error())

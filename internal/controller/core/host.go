@@ -140,6 +140,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	c.noteBoot(h, time.Duration(hello.UptimeNs))
 	c.counts.connectedHosts++
 	c.applyNetworkStatuses(h, hello.NetworkStatuses)
+	c.applyHelloVMMs(h, hello)
 	c.counts.updateCordoned(h)
 	c.hostsByName.Set(name, h)
 	c.applyReleaseMark(h, hello.ReleaseMark)
@@ -205,6 +206,8 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 	case *nodepb.HostMessage_Networks:
 		c.applyNetworkStatuses(h, body.Networks.GetStatuses())
 		c.queueHostAndVMs(h)
+	case *nodepb.HostMessage_QemuSupport:
+		c.applyQEMUSupport(h, body.QemuSupport)
 	case *nodepb.HostMessage_Result:
 		c.applyResult(h, body.Result)
 	case *nodepb.HostMessage_ReleaseMark:

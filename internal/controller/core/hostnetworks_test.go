@@ -36,7 +36,7 @@ func newNetworkCluster(t *testing.T, statuses ...*apiv1.NetworkStatus) *coretest
 func TestDrainSkipsBrokenNetworksAndSmallerMTUs(t *testing.T) {
 	c := newNetworkCluster(t, &apiv1.NetworkStatus{Mtu: 9000}, &apiv1.NetworkStatus{Mtu: 1500}, &apiv1.NetworkStatus{State: networkBroken}, &apiv1.NetworkStatus{})
 	names := c.ListHostNames(4)
-	coretest.RequireRefusal(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Destination: names[1]}, codes.ResourceExhausted, "MTU of at least 9000")
+	coretest.RequireRefusal(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Destination: names[1]}, codes.ResourceExhausted, "MTU of 1500, and the guest may use 9000")
 	drain := c.WaitForDrain(c.DrainHosts(0, names[0]))
 	require.Equal(t, names[3], c.GetVM("vm").Host)
 	require.Zero(t, drain.FailedCount)

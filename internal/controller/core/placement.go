@@ -27,12 +27,12 @@ func (v *vm) getPlacement() *placement.VM {
 
 // updatePlacement passes the host's current state to the fleet.
 func (c *Core) updatePlacement(h *host) {
-	wasAvailable, previousNetworks := h.load.IsAvailable(), h.load.Networks
+	wasAvailable, previousOffer := h.load.IsAvailable(), h.load.Offer
 	c.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
-		IsConnected: h.isConnected(), IsCordoned: machine.IsOutOfService(h.Host), Tier: c.getTier(h), Networks: placement.NewNetworkSet(h.Networks, c.networks.ListStatuses(h.Name)...),
+		IsConnected: h.isConnected(), IsCordoned: machine.IsOutOfService(h.Host), Tier: c.getTier(h), Offer: c.buildOffer(h),
 	})
-	if h.load.IsAvailable() && (!wasAvailable || h.load.Networks != previousNetworks) {
+	if h.load.IsAvailable() && (!wasAvailable || h.load.Offer != previousOffer) {
 		c.requeueUnplacedVMs()
 	}
 }
@@ -54,7 +54,9 @@ func (c *Core) bindVM(v *vm, h *host) {
 	if v.placement.GetReservation() == &h.load {
 		c.fleet.Release(&v.placement)
 	}
-	c.fleet.Bind(v.getPlacement(), &h.load)
+	c.updateRequirement(v)
+	c.watchHostsForVM(v)
+	c.fleet.Bind(&v.placement, &h.load)
 }
 
 func (c *Core) unbindVM(v *vm, h *host) {
@@ -87,7 +89,7 @@ func (c *Core) getRestrictions(placed *placement.VM) placement.Restrictions {
 	v := c.vms[placed.Spec.Id]
 	failures := c.getMoveFailures(v)
 	return placement.Restrictions{
-		AvoidedHosts: v.FailedDestinations, ExcludedHosts: append(v.listCopyHosts(), failures.GetExcludedDestinations()...), IsPinned: failures.GetIsPermanent(),
+		AvoidedHosts: v.FailedDestinations, ExcludedHosts: append(c.listExcludedHosts(v), failures.GetExcludedDestinations()...), IsPinned: failures.GetIsPermanent(),
 	}
 }
 
@@ -99,16 +101,34 @@ func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string) (*
 		if !h.isConnected() {
 			return nil, fmt.Errorf("host %s is disconnected", h.Name)
 		}
-		return h, checkHostCapacity(h, v)
+		return h, c.checkHostCapacity(h, v)
 	}
-	chosen, err := c.fleet.Choose(v.getPlacement(), placement.Restrictions{AvoidedHosts: avoidedNames, ExcludedHosts: v.listCopyHosts()})
+	c.updateRequirement(v)
+	chosen, err := c.fleet.Choose(&v.placement, placement.Restrictions{AvoidedHosts: avoidedNames, ExcludedHosts: c.listExcludedHosts(v)})
 	if err != nil {
 		return nil, err
 	}
 	return c.hosts[chosen.Name], nil
 }
 
-func checkHostCapacity(h *host, v *vm) error { return h.load.CheckCapacity(v.getPlacement()) }
+// checkHostCapacity returns why h, which an operator has named, cannot take the VM.
+func (c *Core) checkHostCapacity(h *host, v *vm) error {
+	if c.updateRequirement(v); v.IsActive {
+		return h.load.CheckRequestedMove(&v.placement)
+	}
+	return h.load.CheckCapacity(&v.placement)
+}
+
+// chooseStartHost prefers a host on which the VM's pending start has not failed, and then one on which it has not failed last.
+func (c *Core) chooseStartHost(v *vm) (*host, error) {
+	if start := v.Start; start.FailedHost != "" {
+		// RequiredHosts has every failed target, and the last owner.
+		if h, err := c.chooseHost(v, start.RequestedHost, start.RequiredHosts); err != nil || !slices.Contains(start.RequiredHosts, h.Name) {
+			return h, err
+		}
+	}
+	return c.chooseHost(v, v.Start.RequestedHost, []string{v.Start.FailedHost})
+}
 
 // updateRollout prefers the hosts that the rollout of the latest wave has patched.
 func (c *Core) updateRollout() {

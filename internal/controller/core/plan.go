@@ -52,12 +52,23 @@ func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error)
 		plan.EstimatedDurationNs += request.PatchNs + policy.HealthPeriodNs
 	}
 	for _, candidate := range blocked {
-		plan.Blockers = append(plan.Blockers, buildAdmissionBlocker(candidate))
+		plan.Blockers = append(plan.Blockers, listAdmissionBlockers(candidate)...)
 	}
 	plan.BlockerCount = uint32(len(plan.Blockers))
 	plan.Blockers = plan.Blockers[:min(len(plan.Blockers), maxPlanBlockerCount)]
 	plan.StageHostCounts = removeItem(plan.StageHostCounts, 0)
 	return plan, nil
+}
+
+// listAdmissionBlockers names each VM of a blocked host that has no destination. Without one, only the plan's bounded search has failed.
+func listAdmissionBlockers(candidate *admission.Candidate) (blockers []*apiv1.DrainBlocker) {
+	for _, unplaced := range candidate.UnplacedVMs {
+		blockers = append(blockers, &apiv1.DrainBlocker{Host: candidate.Name, VmName: unplaced.VM.Spec.Name, Reason: unplaced.Error()})
+	}
+	if len(blockers) == 0 {
+		blockers = append(blockers, buildAdmissionBlocker(candidate))
+	}
+	return blockers
 }
 
 func buildAdmissionBlocker(candidate *admission.Candidate) *apiv1.DrainBlocker {

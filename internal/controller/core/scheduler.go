@@ -18,6 +18,8 @@ import (
 type schedulerState struct {
 	// fleet has every host's memory. Its reservations are not stored; a new leader makes them again.
 	fleet *placement.Fleet
+	// hasQEMUVMs is set once a QEMU VM has had a host in this term.
+	hasQEMUVMs bool
 	// unplacedVMs wait for more capacity.
 	unplacedVMs              []*vm
 	isUnplacedRetryScheduled bool
@@ -35,6 +37,7 @@ type schedulerState struct {
 // hostSchedule is the scheduler's part of a host.
 type hostSchedule struct {
 	load placement.Host
+	hostVMMs
 	drainSource
 	destinationFailures
 	// waveHost is nil unless the host remains in a wave that has a policy.
@@ -55,6 +58,7 @@ type hostSchedule struct {
 // vmSchedule is the scheduler's part of a VM.
 type vmSchedule struct {
 	placement placement.VM
+	refusals  []refusal
 	waveEntry waveEntry
 	// group is nil if the spec names none.
 	group *group
@@ -116,6 +120,7 @@ func (c *Core) onVMReconciled(v *vm) {
 	if v.group != nil && !v.isDisrupted() && slices.Contains(v.group.disruptedVMs, v) {
 		c.releaseGroup(v.group)
 	}
+	c.updateRequirement(v)
 	c.updateReservation(v)
 	stallReason := v.getStallReason()
 	if v.HasGuestCrashed {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/placement"
 	"drainless/internal/controller/record"
 )
 
@@ -98,7 +99,7 @@ func (c *Core) checkRestart(v *vm) error {
 		return newStateError("VM %q is not running; `vm start %[1]s` boots it", v.Spec.Name)
 	}
 	if owner := c.getOwner(v); owner != nil && owner.IsCordoned && v.attempt == nil {
-		if _, err := c.chooseHost(v, "", nil); err != nil {
+		if _, err := c.fleet.ChooseForRestart(v.getPlacement(), placement.Restrictions{ExcludedHosts: v.listCopyHosts()}); err != nil {
 			return status.Errorf(codes.ResourceExhausted, "VM %q could not start again, since its host %s is cordoned: %v", v.Spec.Name, owner.Name, err)
 		}
 	}

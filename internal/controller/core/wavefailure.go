@@ -88,6 +88,9 @@ func (c *Core) attributeFailure(v *vm, a *attempt) {
 		}
 	}
 	if side != apiv1.FailureSide_FAILURE_SIDE_SOURCE && a.destination != nil {
+		if isPermanent {
+			c.recordRefusal(v, a.destination)
+		}
 		v.edit().FailedDestinations = append(removeItem(v.FailedDestinations, a.Destination), a.Destination)
 		v.edit().FailedDestinations = slices.Delete(v.FailedDestinations, 0, max(0, len(v.FailedDestinations)-avoidedDestinationCount))
 		c.countDestinationFailure(a)
@@ -132,6 +135,7 @@ func (c *Core) countDestinationFailure(a *attempt) {
 // recordArrival follows a completed attempt.
 func (c *Core) recordArrival(v *vm, a *attempt) {
 	h := a.destination
+	v.refusals = nil
 	if v.edit().Arrival = nil; h == nil {
 		return
 	}

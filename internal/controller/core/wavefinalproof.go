@@ -41,8 +41,10 @@ func (c *Core) waitForFinalProof(last *waveHost) bool {
 	for _, member := range members {
 		if member.host.failureCount > 0 {
 			c.failDestination(member)
-			c.endGroup()
+		} else {
+			c.failRegressedHost(member)
 		}
+		c.endGroup()
 	}
 	return false
 }

@@ -186,7 +186,7 @@ func (c *Core) requireCanary(member *waveHost) {
 	case hasFittingVM && !hasTimedOut:
 	case h.failureCount > 0:
 		c.failDestination(member)
-	default:
+	case !c.failRegressedHost(member):
 		c.setProof(member, proofNoVM)
 	}
 }

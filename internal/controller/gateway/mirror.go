@@ -19,6 +19,7 @@ import (
 // Bounds on what a node can make the controllers store.
 const (
 	maxDescriptionBytes = 8 << 10
+	maxQEMUSupportBytes = 64 << 10
 	maxAddressBytes     = 300
 	maxHostEntryCount   = 1 << 16
 )
@@ -86,6 +87,11 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 		if err := m.applyNetworkStatuses(body.Networks.GetStatuses()); err != nil {
 			return nil, err
 		}
+	case *nodepb.HostMessage_QemuSupport:
+		if size := proto.Size(body.QemuSupport); size > maxQEMUSupportBytes {
+			return nil, status.Errorf(codes.InvalidArgument, "the host's report of its QEMU has %d bytes, expected at most %d", size, maxQEMUSupportBytes)
+		}
+		m.description.QemuSupport = body.QemuSupport
 	case *nodepb.HostMessage_Result:
 		m.results[body.Result.AttemptId] = body.Result
 	}

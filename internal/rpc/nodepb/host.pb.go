@@ -242,7 +242,7 @@ type HostMessage_Reply struct {
 }
 
 type HostMessage_QemuSupport struct {
-	// Only after a HostCommand.watch_qemu_support on this stream.
+	// Only from an agent that has had a HostCommand.watch_qemu_support. It then follows each Hello.
 	QemuSupport *v1.QemuSupport `protobuf:"bytes,110,opt,name=qemu_support,json=qemuSupport,proto3,oneof"`
 }
 
@@ -283,6 +283,10 @@ type HostHello struct {
 	Labels               map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Networks             []string          `protobuf:"bytes,20,rep,name=networks,proto3" json:"networks,omitempty"`
 	CanReportQemuSupport bool              `protobuf:"varint,110,opt,name=can_report_qemu_support,json=canReportQemuSupport,proto3" json:"can_report_qemu_support,omitempty"`
+	// The host has no program for stand-in guests.
+	LacksStandin bool `protobuf:"varint,111,opt,name=lacks_standin,json=lacksStandin,proto3" json:"lacks_standin,omitempty"`
+	// Only from a gateway, which repeats the last one of the stream. A gateway of e5a5bb6 would refuse a Hello of that size.
+	QemuSupport *v1.QemuSupport `protobuf:"bytes,112,opt,name=qemu_support,json=qemuSupport,proto3" json:"qemu_support,omitempty"`
 	// One for each of networks, or none from an agent that sends no probes.
 	NetworkStatuses []*v1.NetworkStatus `protobuf:"bytes,80,rep,name=network_statuses,json=networkStatuses,proto3" json:"network_statuses,omitempty"`
 	// Every VM for which the host has a copy or an unacknowledged peer.
@@ -390,6 +394,20 @@ func (x *HostHello) GetCanReportQemuSupport() bool {
 		return x.CanReportQemuSupport
 	}
 	return false
+}
+
+func (x *HostHello) GetLacksStandin() bool {
+	if x != nil {
+		return x.LacksStandin
+	}
+	return false
+}
+
+func (x *HostHello) GetQemuSupport() *v1.QemuSupport {
+	if x != nil {
+		return x.QemuSupport
+	}
+	return nil
 }
 
 func (x *HostHello) GetNetworkStatuses() []*v1.NetworkStatus {
@@ -2507,7 +2525,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\fqemu_support\x18n \x01(\v2\x19.drainless.v1.QemuSupportH\x00R\vqemuSupport\x129\n" +
 	"\bnetworks\x18P \x01(\v2\x1b.drainless.v1.NetworkReportH\x00R\bnetworks\x12>\n" +
 	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\vreleaseMarkB\x06\n" +
-	"\x04body\"\xfc\x06\n" +
+	"\x04body\"\xdf\a\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
@@ -2516,7 +2534,9 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x05 \x01(\tR\rfailureDomain\x12;\n" +
 	"\x06labels\x18\x06 \x03(\v2#.drainless.v1.HostHello.LabelsEntryR\x06labels\x12\x1a\n" +
 	"\bnetworks\x18\x14 \x03(\tR\bnetworks\x125\n" +
-	"\x17can_report_qemu_support\x18n \x01(\bR\x14canReportQemuSupport\x12F\n" +
+	"\x17can_report_qemu_support\x18n \x01(\bR\x14canReportQemuSupport\x12#\n" +
+	"\rlacks_standin\x18o \x01(\bR\flacksStandin\x12<\n" +
+	"\fqemu_support\x18p \x01(\v2\x19.drainless.v1.QemuSupportR\vqemuSupport\x12F\n" +
 	"\x10network_statuses\x18P \x03(\v2\x1b.drainless.v1.NetworkStatusR\x0fnetworkStatuses\x120\n" +
 	"\x06copies\x18\a \x03(\v2\x18.drainless.v1.CopyReportR\x06copies\x125\n" +
 	"\aresults\x18\b \x03(\v2\x1b.drainless.v1.AttemptResultR\aresults\x12,\n" +
@@ -2773,52 +2793,53 @@ var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	5,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
 	3,  // 7: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
 	28, // 8: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	31, // 9: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
-	9,  // 10: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	29, // 11: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	32, // 12: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
-	4,  // 13: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
-	3,  // 14: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
-	31, // 15: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
-	7,  // 16: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
-	0,  // 17: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	33, // 18: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	34, // 19: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	35, // 20: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	15, // 21: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	17, // 22: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	18, // 23: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	19, // 24: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	20, // 25: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	21, // 26: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	22, // 27: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	23, // 28: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	24, // 29: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	25, // 30: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	11, // 31: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	12, // 32: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	27, // 33: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
-	6,  // 34: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
-	3,  // 35: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	36, // 36: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	37, // 37: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	31, // 38: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	37, // 39: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	14, // 40: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	16, // 41: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	13, // 42: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	13, // 43: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	38, // 44: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	39, // 45: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	40, // 46: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	13, // 47: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 48: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 49: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	49, // [49:50] is the sub-list for method output_type
-	48, // [48:49] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	30, // 9: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
+	31, // 10: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	9,  // 11: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
+	29, // 12: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	32, // 13: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	4,  // 14: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
+	3,  // 15: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
+	31, // 16: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	7,  // 17: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
+	0,  // 18: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
+	33, // 19: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	34, // 20: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	35, // 21: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	15, // 22: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	17, // 23: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	18, // 24: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	19, // 25: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	20, // 26: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	21, // 27: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	22, // 28: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	23, // 29: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	24, // 30: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	25, // 31: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	11, // 32: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	12, // 33: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	27, // 34: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	6,  // 35: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
+	3,  // 36: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	36, // 37: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	37, // 38: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	31, // 39: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	37, // 40: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	14, // 41: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	16, // 42: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	13, // 43: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	13, // 44: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	38, // 45: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	39, // 46: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	40, // 47: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	13, // 48: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 49: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 50: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	50, // [50:51] is the sub-list for method output_type
+	49, // [49:50] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }

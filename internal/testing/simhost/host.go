@@ -28,6 +28,9 @@ type Host struct {
 	Origin        *nodepb.Origin
 	// NetworkStatuses go into its next Hello.
 	NetworkStatuses []*apiv1.NetworkStatus
+	// QEMU, if set, is reported and enforced from its next Hello on, and LacksStandin is reported.
+	QEMU         *apiv1.QemuSupport
+	LacksStandin bool
 	// AddedMetrics, if set, are merged into those of each attempt from the host.
 	AddedMetrics *apiv1.AttemptMetrics
 	// HandoffPort is that of the address in its next Hello. Messages go by name.
@@ -61,8 +64,10 @@ type Host struct {
 	bootTime time.Time
 	// agent numbers the agent's process, and is zero while there is none.
 	agent, lastAgent int
-	vms              btree.Map[uint64, *hostVM]
-	link             *Link[nodepb.HostMessage]
+	// watchedAgent is the last agent that a controller has asked for its QEMU.
+	watchedAgent int
+	vms          btree.Map[uint64, *hostVM]
+	link         *Link[nodepb.HostMessage]
 }
 
 // Link is a node's connection to a controller.
@@ -194,12 +199,18 @@ func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	h.link = link
 	hello := &nodepb.HostHello{Features: feature.ListNames(), BootId: h.bootID, HandoffAddress: fmt.Sprint(h.Name, ":", h.HandoffPort), MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks, Origin: h.Origin}
 	hello.ReleaseMark = cmp.Or(h.releaseMark, &nodepb.ReleaseMark{})
-	hello.NetworkStatuses = h.NetworkStatuses
+	hello.NetworkStatuses, hello.CanReportQemuSupport, hello.LacksStandin = h.NetworkStatuses, h.QEMU != nil, h.LacksStandin
 	hello.UptimeNs = max(int64(h.world.now.Sub(h.bootTime)), 1)
 	for _, v := range h.vms.Values() {
 		v.machine.AddToHello(hello)
 	}
+	for _, report := range hello.Copies {
+		h.addMachineToReport(report)
+	}
 	link.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
+	if h.watchedAgent == h.agent {
+		h.ReplaceQEMU(h.QEMU)
+	}
 }
 
 func (h *Host) send(message *nodepb.HostMessage) {
@@ -229,6 +240,9 @@ func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.Hos
 				v.machine.ReleaseBarrier(attemptID, h.world.now.Add(time.Duration(body.ReleaseBarrier.DelayNs)))
 			}
 		}
+	case *nodepb.HostCommand_WatchQemuSupport:
+		h.watchedAgent = h.agent
+		h.ReplaceQEMU(h.QEMU)
 	case *nodepb.HostCommand_UpdateSegments:
 		h.updateSegments(body.UpdateSegments)
 	case *nodepb.HostCommand_SetReleaseMark:

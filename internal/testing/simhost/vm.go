@@ -112,6 +112,7 @@ func (v *hostVM) watchStream(peer *Host, isOpen func() bool, fail func()) {
 }
 
 func (v *hostVM) ReportCopy(report *nodepb.CopyReport) {
+	v.host.addMachineToReport(report)
 	v.host.send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
 }
 
@@ -138,6 +139,8 @@ func (v *hostVM) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Mess
 		err = errors.New("the VMM could not be launched")
 	} else if h.LaunchError != nil {
 		err = h.LaunchError
+	} else {
+		err = h.launchMachine(assignment.Spec, prepare != nil)
 	}
 	v.Schedule(0, func() { done(err) })
 	if prepare != nil {

@@ -35,6 +35,10 @@ type Config struct {
 
 // World is a set of simulated nodes. It is not safe for concurrent use.
 type World struct {
+	// IncompatibleLaunches describes each copy that a host has refused for its Host.QEMU or its networks.
+	IncompatibleLaunches []string
+	// machines has that of the latest boot on a host with QEMU, by VM id.
+	machines map[uint64]*apiv1.QemuMachine
 	// Random is the source of every random choice.
 	Random *rand.Rand
 	// Violations lists the rules that the controller was seen to break.
@@ -100,7 +104,7 @@ func NewWorld(config Config, now time.Time) *World {
 		Random: rand.New(rand.NewPCG(config.Seed, 0)), config: config, now: now,
 		events: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}),
 		hosts:  map[string]*Host{}, stores: map[string]*Store{}, disks: map[uint64]*diskState{},
-		segments: map[segmentKey]vdisk.SegmentConfig{}, runningCopies: map[uint64][]*simulatedCopy{}, hostsByVM: map[uint64][]*Host{},
+		segments: map[segmentKey]vdisk.SegmentConfig{}, machines: map[uint64]*apiv1.QemuMachine{}, runningCopies: map[uint64][]*simulatedCopy{}, hostsByVM: map[uint64][]*Host{},
 	}
 }
 

@@ -23,11 +23,14 @@ type VM struct {
 	IsRunning bool
 	// Machine is that of the current boot. It may be nil.
 	Machine *apiv1.QemuMachine
+	// SourceNetworks are those of the host that runs it, whose MTUs its guest may use.
+	SourceNetworks []Network
 }
 
 // Host is what a host offers.
 type Host struct {
-	Networks []string
+	Networks     []Network
+	LacksStandin bool
 	// QEMU may be nil.
 	QEMU *apiv1.QemuSupport
 }
@@ -38,6 +41,7 @@ type Reason uint8
 // The reasons.
 const (
 	ReasonNetwork Reason = iota + 1
+	ReasonNoStandin
 	ReasonNoQEMU
 	ReasonUnsafeVMM
 	ReasonAccelerator
@@ -65,7 +69,27 @@ func newError(reason Reason, format string, arguments ...any) error {
 
 // Check returns an *Error if host cannot run vm.
 func Check(vm VM, host Host) error {
+	if vm.Spec.GetQemu() == nil && host.LacksStandin {
+		return newError(ReasonNoStandin, "it has no drainless-guest, which a stand-in VM needs; use --vmm qemu, or install that program and restart the agent")
+	}
 	return cmp.Or(checkNetworks(vm, host), CheckQEMU(vm, host.QEMU))
+}
+
+// SpecKey is equal for two specs that Check does not distinguish.
+type SpecKey struct {
+	isQEMU, usesTCG, hasUEFI bool
+	cpuModel, networks       string
+	addressBits              uint32
+}
+
+// GetSpecKey returns the key of spec.
+func GetSpecKey(spec *apiv1.VmSpec) SpecKey {
+	qemu := spec.GetQemu()
+	key := SpecKey{isQEMU: qemu != nil, usesTCG: qemu.UsesTCG(), hasUEFI: qemu.HasUEFI(), cpuModel: qemu.GetCpuModel(), addressBits: VM{Spec: spec}.GetRequiredAddressBits()}
+	for _, nic := range spec.Nics {
+		key.networks += nic.Network + ","
+	}
+	return key
 }
 
 // CheckQEMU is the part of Check that concerns the VMM.

@@ -2,10 +2,29 @@ package compatibility
 
 import "slices"
 
+// Network is a host's working connection to a network.
+type Network struct {
+	Name string
+	// MTU is zero if it is unknown.
+	MTU uint32
+}
+
+// FindNetwork returns the element of networks with name.
+func FindNetwork(networks []Network, name string) (network Network, isFound bool) {
+	index := slices.IndexFunc(networks, func(other Network) bool { return other.Name == name })
+	if index < 0 {
+		return Network{}, false
+	}
+	return networks[index], true
+}
+
 func checkNetworks(vm VM, host Host) error {
 	for _, nic := range vm.Spec.Nics {
-		if !slices.Contains(host.Networks, nic.Network) {
-			return newError(ReasonNetwork, "it does not have network %s", nic.Network)
+		current, _ := FindNetwork(vm.SourceNetworks, nic.Network)
+		if offered, isFound := FindNetwork(host.Networks, nic.Network); !isFound {
+			return newError(ReasonNetwork, "it has no working network %s", nic.Network)
+		} else if offered.MTU != 0 && offered.MTU < current.MTU {
+			return newError(ReasonNetwork, "its network %s has an MTU of %d, and the guest may use %d", nic.Network, offered.MTU, current.MTU)
 		}
 	}
 	return nil

@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
 )
@@ -33,8 +36,21 @@ func ProbeSupport(ctx context.Context, config Config, directory string) *apiv1.Q
 	support.Kvm.HasTscScaling = hasTSCScaling()
 	if config.AllowsUnsafeVMMs {
 		support.Tcg = m.probeAccelerator(ctx, directory, binary, "tcg,tb-size=1", support)
+		support.Tcg.CpuVendor = "" // It is that of the VM's model.
 	}
 	return support
+}
+
+// DescribeFiles returns a text that changes when a file is replaced on which the result of ProbeSupport depends.
+func DescribeFiles(config Config) (description string) {
+	binary, _ := exec.LookPath(config.Binary) // A missing one has no entry.
+	for _, path := range []string{binary, config.UEFICodePath, config.UEFIVariablesPath, kvmDevicePath} {
+		var status unix.Stat_t
+		if unix.Stat(path, &status) == nil {
+			description += fmt.Sprintln(path, status.Ino, status.Ctim)
+		}
+	}
+	return description
 }
 
 // formatProbeError returns valid UTF-8, which a proto string requires.

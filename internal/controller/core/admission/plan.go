@@ -51,6 +51,9 @@ func Plan(fleet *placement.Fleet, hosts []*Candidate, limits Limits, firstStageS
 			batches = append(batches, batch)
 		}
 		blocked = q.byName.Values()
+		for _, c := range blocked {
+			c.UnplacedVMs = fleet.ListUnplacedVMs(c.Host)
+		}
 		for _, p := range q.pools.Values() {
 			// Whether it finds room later depends on timing.
 			if c := p.firstExempt; c != nil && p.firstExemptCause != nil && !slices.Contains(blocked, c) {

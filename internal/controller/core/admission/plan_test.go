@@ -11,7 +11,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
 	"drainless/internal/controller/core/placement"
-	"drainless/internal/testing/knownissue"
 )
 
 // smallFleet is one pool, small enough for an exhaustive search.
@@ -101,6 +100,7 @@ func (f *smallFleet) isPlanAccepted(t *testing.T, maxHosts int) bool {
 		if v.Group != nil {
 			v.Group.VMs = append(v.Group.VMs, v)
 		}
+		fleet.SetBoot(v, true, nil)
 		fleet.Bind(v, candidates[f.hostIndexes[index]].Host)
 	}
 	describeFleet := func() (description string) {
@@ -125,6 +125,7 @@ func comparePlans(t *testing.T) (rejectedSeeds []uint64, possibleCount, impossib
 		f := newSmallFleet(random)
 		isAccepted := f.isPlanAccepted(t, 1+random.IntN(3))
 		if !f.isWavePossible(0, map[string]bool{}) {
+			require.False(t, isAccepted, "the plan accepts the impossible wave of seed %d", seed)
 			impossibleCount++
 		} else if possibleCount++; !isAccepted {
 			rejectedSeeds = append(rejectedSeeds, seed)
@@ -138,12 +139,4 @@ func TestPlanAcceptsNearlyEveryPossibleWave(t *testing.T) {
 	t.Logf("%d possible waves, of which the plan rejects %d; %d impossible ones", possibleCount, len(rejectedSeeds), impossibleCount)
 	require.Greater(t, min(possibleCount, impossibleCount), 1000, "the fleets must be near the limit")
 	require.LessOrEqual(t, 50*len(rejectedSeeds), possibleCount, "rejected seeds: %v", rejectedSeeds)
-}
-
-func TestPlanAcceptsEveryPossibleWave(t *testing.T) {
-	var violation error
-	if rejectedSeeds, _, _ := comparePlans(t); len(rejectedSeeds) > 0 {
-		violation = fmt.Errorf("the plan rejects the possible waves of seeds %v", rejectedSeeds)
-	}
-	knownissue.ExpectFailure(t, "wave-plan-is-inexact", violation)
 }

@@ -14,15 +14,24 @@ const (
 	maxSearchStepCount = 500
 	// maxCanaryTrialCount bounds the VMs that ReserveCanary checks with a search.
 	maxCanaryTrialCount = 8
+	// mixedCanaryCount is the number of VMs of which a pool with several classes tries the smallest, since
+	// a canary from another class takes room that it does not free in its destination's.
+	mixedCanaryCount = 64
 )
 
-var strategies = []placement.Strategy{placement.Spread, placement.Pack}
+// listStrategies returns them in the order of preference.
+func (p *poolQueue) listStrategies() []placement.Strategy {
+	if p.byClass.Len() > 1 {
+		return []placement.Strategy{placement.Spread, placement.Pack, placement.Gather}
+	}
+	return []placement.Strategy{placement.Spread, placement.Pack}
+}
 
 // poolQueue has the queued hosts of one pool.
 type poolQueue struct {
-	fleet *placement.Fleet
-	// byCapacity has the largest host first.
-	byCapacity        *btree.BTreeG[*Candidate]
+	fleet             *placement.Fleet
+	byCapacity        *hostSet
+	byClass           btree.Map[placement.Class, *hostSet]
 	outOfServiceCount int
 	// retryRound lets the hosts that have failed take turns: each is tried once per round.
 	retryRound int
@@ -31,22 +40,12 @@ type poolQueue struct {
 	firstExemptCause error
 }
 
-// findLargest returns the largest host, other than excluded, that the invariant covers, or nil.
-func (p *poolQueue) findLargest(excluded *Candidate) (largest *Candidate) {
-	p.byCapacity.Scan(func(c *Candidate) bool {
-		if c != excluded && c.canReturn() && !c.isExempt {
-			largest = c
-		}
-		return largest == nil
-	})
-	return largest
-}
-
 // canReturn reports whether emptying the host now would give the pool an empty host.
 func (c *Candidate) canReturn() bool { return !c.isSelected && c.IsConnected && !c.StaysCordoned }
 
-func (p *poolQueue) keepsInvariant(c *Candidate) bool {
-	largest := p.findLargest(c)
+// canTakeLargest reports whether c, once it is back, can take the VMs of the largest other host of its class.
+func (p *poolQueue) canTakeLargest(c *Candidate) bool {
+	largest := findLargest(p.getClassHosts(c), c)
 	return largest == nil || !c.StaysCordoned && c.MemoryBytes >= min(largest.GetUsedBytes(), largest.MemoryBytes)
 }
 
@@ -66,18 +65,17 @@ func (p *poolQueue) reserve(c *Candidate, strategy placement.Strategy) (err erro
 // reserveWithInvariant is reserve, if the invariant holds afterwards. Unless isIdle is set,
 // hosts are about to return, and a group waits for them instead of losing a failure domain.
 func (p *poolQueue) reserveWithInvariant(c *Candidate, isIdle bool) (err error) {
-	if !p.keepsInvariant(c) {
+	if !p.canTakeLargest(c) {
 		return errLargerHost
 	}
-	for _, strategy := range strategies {
+	for _, strategy := range p.listStrategies() {
 		hasRoom := false
 		p.fleet.Try(func() bool {
 			err = p.reserve(c, strategy)
-			switch hasRoom = err == nil; {
-			case !hasRoom:
-			case !p.keepsInvariant(c):
-				err = errLargerHost
-			case !isIdle && slices.ContainsFunc(c.ListVMs(), func(v *placement.VM) bool { return v.ReducesDomainCount(v.GetReservation()) }):
+			if hasRoom = err == nil; hasRoom {
+				err = p.checkInvariant(c)
+			}
+			if err == nil && !isIdle && slices.ContainsFunc(c.ListVMs(), func(v *placement.VM) bool { return v.ReducesDomainCount(v.GetReservation()) }) {
 				err = errFailureDomain
 			}
 			return err == nil
@@ -94,10 +92,10 @@ func (p *poolQueue) reserveWithInvariant(c *Candidate, isIdle bool) (err error) 
 func (p *poolQueue) searchFirstStep(remainingStepCount *int) (first *Candidate, strategy placement.Strategy) {
 	for _, isLastStep := range []bool{true, false} {
 		p.byCapacity.Scan(func(c *Candidate) bool {
-			if !c.canReturn() || isLastStep && !p.keepsInvariant(c) {
+			if !c.canReturn() || isLastStep && !p.canTakeLargest(c) {
 				return true
 			}
-			for _, strategy = range slices.Backward(strategies) {
+			for _, strategy = range slices.Backward(p.listStrategies()) {
 				hasRoom, isSolved := p.simulateStep(c, strategy, isLastStep, remainingStepCount)
 				if isSolved {
 					first = c
@@ -121,7 +119,7 @@ func (p *poolQueue) simulateStep(c *Candidate, strategy placement.Strategy, isLa
 		if hasRoom = p.reserve(c, strategy) == nil; !hasRoom {
 			return
 		}
-		if isSolved = p.keepsInvariant(c); !isSolved && !isLastStep {
+		if isSolved = p.checkInvariant(c) == nil; !isSolved && !isLastStep {
 			c.isSelected = true
 			simulateReturn(p.fleet, c)
 			next, _ := p.searchFirstStep(remainingStepCount)
@@ -139,14 +137,18 @@ func simulateReturn(fleet *placement.Fleet, c *Candidate) {
 
 // exemptLargest lets the smaller hosts go ahead of those that no search can empty.
 func (p *poolQueue) exemptLargest() {
-	largest := p.findLargest(nil)
-	if p.firstExempt == nil {
-		p.firstExempt, p.firstExemptCause = largest, largest.Cause
+	largest, cause := p.findStuckClass(nil)
+	if largest = cmp.Or(largest, findLargest(p.byCapacity, nil)); p.firstExempt == nil {
+		p.firstExempt, p.firstExemptCause = largest, cmp.Or(cause, largest.Cause)
 	}
-	p.byCapacity.Scan(func(c *Candidate) bool {
+	p.getClassHosts(largest).Scan(func(c *Candidate) bool {
 		c.isExempt = c.isExempt || c == largest || c.MemoryBytes >= largest.GetUsedBytes()
 		return true
 	})
+}
+
+func compareSize(a, b *placement.VM) int {
+	return cmp.Or(cmp.Compare(a.Spec.MemoryBytes, b.Spec.MemoryBytes), cmp.Compare(a.Spec.Name, b.Spec.Name))
 }
 
 // ReserveCanary reserves destination for one VM of a queued host for which isEligible is true, and
@@ -156,18 +158,21 @@ func (q *Queue) ReserveCanary(destination *placement.Host, isEligible func(*plac
 	if !destination.IsAvailable() {
 		return nil
 	}
+	q.updateClasses()
 	p := q.getPool(destination.Pool)
 	var canaries []*placement.VM
+	isMixed := p.byClass.Len() > 1
 	p.byCapacity.Scan(func(source *Candidate) bool {
 		vms := slices.DeleteFunc(slices.Clone(source.ListVMs()), func(v *placement.VM) bool {
 			return !q.fleet.CanReserve(v, destination) || v.ReducesDomainCount(destination) || !isEligible(v)
 		})
-		slices.SortFunc(vms, func(a, b *placement.VM) int {
-			return cmp.Or(cmp.Compare(a.Spec.MemoryBytes, b.Spec.MemoryBytes), cmp.Compare(a.Spec.Name, b.Spec.Name))
-		})
+		slices.SortFunc(vms, compareSize)
 		canaries = append(canaries, vms...)
-		return len(canaries) < maxCanaryTrialCount
+		return len(canaries) < maxCanaryTrialCount || isMixed && len(canaries) < mixedCanaryCount
 	})
+	if isMixed {
+		slices.SortFunc(canaries, compareSize)
+	}
 	if len(canaries) == 0 {
 		return nil
 	}

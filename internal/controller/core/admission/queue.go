@@ -6,10 +6,12 @@
 // all VMs of the largest queued host. That one can then take those of the next largest,
 // and so on, so the wave finishes however its migrations and reboots are timed. Where no
 // host meets the invariant at first, a search finds the hosts to empty until one does.
+//
+// Where the hosts of a pool cannot all run the same VMs, that chain runs within each placement.Class.
+// The invariant then also requires room to empty the largest host of every other class, all together.
 package admission
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 
@@ -34,6 +36,11 @@ type Candidate struct {
 	StaysCordoned bool
 	// Cause is why Admit last passed over the host for another reason than a limit, or nil.
 	Cause error
+	// UnplacedVMs is set by Plan, and has those of a blocked host that no other host can take.
+	UnplacedVMs []*placement.Error
+	// PreviousOffer is the host's when Admit selected it, and zero if this Queue has not.
+	PreviousOffer placement.Offer
+	class         placement.Class
 
 	// These are as of Add or MarkOutOfService, since a reboot may change the host's properties.
 	pool          *poolQueue
@@ -59,6 +66,7 @@ type Queue struct {
 	pools             btree.Map[string, *poolQueue]
 	outOfServiceCount int
 	domainCounts      map[string]int
+	classVersion      int
 }
 
 // NewQueue returns an empty Queue for hosts of fleet.
@@ -69,9 +77,7 @@ func NewQueue(fleet *placement.Fleet, limits Limits) *Queue {
 func (q *Queue) getPool(name string) *poolQueue {
 	p, _ := q.pools.Get(name)
 	if p == nil {
-		p = &poolQueue{fleet: q.fleet, byCapacity: btree.NewBTreeGOptions(func(a, b *Candidate) bool {
-			return cmp.Or(cmp.Compare(b.capacityBytes, a.capacityBytes), cmp.Compare(a.Name, b.Name)) < 0
-		}, btree.Options{NoLocks: true})}
+		p = &poolQueue{fleet: q.fleet, byCapacity: newHostSet()}
 		q.pools.Set(name, p)
 	}
 	return p
@@ -82,12 +88,14 @@ func (q *Queue) Add(c *Candidate) {
 	*c = Candidate{Host: c.Host, StaysCordoned: c.StaysCordoned, pool: q.getPool(c.Pool), capacityBytes: c.MemoryBytes}
 	q.byName.Set(c.Name, c)
 	c.pool.byCapacity.Set(c)
+	c.pool.addToClass(c)
 }
 
 // Remove reverts Add.
 func (q *Queue) Remove(c *Candidate) {
 	q.byName.Delete(c.Name)
 	c.pool.byCapacity.Delete(c)
+	c.pool.removeFromClass(c)
 }
 
 // MarkOutOfService counts a host that is not queued against the limits, until MarkEnded.
@@ -126,7 +134,7 @@ func (s *selection) isDomainFull(c *Candidate) bool {
 func (s *selection) isPoolIdle(p *poolQueue) bool { return p.outOfServiceCount+s.poolCounts[p] == 0 }
 
 func (s *selection) add(c *Candidate) {
-	c.isSelected, c.Cause = true, nil
+	c.isSelected, c.Cause, c.PreviousOffer = true, nil, c.Offer
 	s.selected = append(s.selected, c)
 	s.domainCounts[c.FailureDomain]++
 	s.poolCounts[c.pool]++
@@ -140,6 +148,7 @@ func (q *Queue) Admit(maxCount int) []*Candidate {
 	if maxCount <= 0 {
 		return nil
 	}
+	q.updateClasses()
 	s := &selection{
 		maxCount: maxCount, maxPerDomain: q.limits.MaxHostsPerDomain, domainCounts: maps.Clone(q.domainCounts),
 		poolCounts: map[*poolQueue]int{}, retryCounts: map[*poolQueue]int{}, limitedPools: map[*poolQueue]bool{},
@@ -203,7 +212,7 @@ func (q *Queue) markNextHosts(s *selection) (unmark func()) {
 // selectBySearch takes one step toward the invariant in each idle pool, and reports whether it changed anything.
 func (q *Queue) selectBySearch(s *selection) (hasProgress bool) {
 	for _, p := range q.pools.Values() {
-		if s.isFull() || !s.isPoolIdle(p) || s.limitedPools[p] || p.findLargest(nil) == nil {
+		if s.isFull() || !s.isPoolIdle(p) || s.limitedPools[p] || findLargest(p.byCapacity, nil) == nil {
 			continue
 		}
 		if first, strategy := p.searchFirstStep(new(maxSearchStepCount)); first != nil && p.reserve(first, strategy) == nil {

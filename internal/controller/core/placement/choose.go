@@ -29,6 +29,9 @@ const (
 type Error struct {
 	VM    *VM
 	cause errorCause
+	// With causeIncompatible, mismatch is why the host with hostName cannot run the VM.
+	hostName string
+	mismatch error
 }
 
 type errorCause uint8
@@ -37,7 +40,7 @@ const (
 	causeMemory errorCause = iota
 	causeNoHost
 	causeOnlyLabelledHosts
-	causeNetwork
+	causeIncompatible
 	causeGroup
 	causeExclusion
 	causeOtherVMs
@@ -57,8 +60,8 @@ func (e *Error) Error() string {
 		return "there is no " + hosts
 	case causeOnlyLabelledHosts:
 		return "there is no " + hosts + " without a pool label, and the VM names no pool"
-	case causeNetwork:
-		return fmt.Sprintf("no %s with %s of free memory has %s", hosts, size, formatNetworks(e.VM))
+	case causeIncompatible:
+		return fmt.Sprintf("no %s with %s of free memory can run the VM; for example %s: %v", hosts, size, e.hostName, e.mismatch)
 	case causeGroup:
 		return fmt.Sprintf("every host with %s of free memory has a VM of group %s", size, spec.Group)
 	case causeExclusion:
@@ -99,8 +102,8 @@ func (r *request) checkHost(h *Host) (errorCause, bool) {
 	switch {
 	case h.GetFreeBytes() < r.vm.Spec.MemoryBytes || slices.Contains(r.vm.boundHosts, h):
 		return causeMemory, false
-	case h.Networks.findMissing(r.vm) != "":
-		return causeNetwork, false
+	case r.vm.CheckOffer(h.Offer) != nil:
+		return causeIncompatible, false
 	case slices.Contains(r.peerHosts, h):
 		return causeGroup, false
 	}
@@ -131,13 +134,17 @@ type search struct {
 	best          *Host
 	bestDrawbacks drawback
 	bestRank      rank
-	cause         errorCause
+	// cause is the highest of any host, and causeHost is the first that has it.
+	cause     errorCause
+	causeHost *Host
 }
 
 // compareHost reports whether h can take the VM without a drawback.
 func (s *search) compareHost(h *Host) bool {
 	if cause, isAccepted := s.checkHost(h); !isAccepted {
-		s.cause = max(s.cause, cause)
+		if cause > s.cause {
+			s.cause, s.causeHost = cause, h
+		}
 		return false
 	}
 	drawbacks, rankAfterMove := s.findDrawbacks(h), h.computeRank(s.vm.Spec)
@@ -158,6 +165,13 @@ func (f *Fleet) Choose(v *VM, restrictions Restrictions) (chosen *Host, err erro
 		chosen, err = f.chooseUnreserved(v, restrictions)
 	})
 	return chosen, err
+}
+
+// ChooseForRestart is Choose for the next cold start of a VM that still runs.
+func (f *Fleet) ChooseForRestart(v *VM, restrictions Restrictions) (*Host, error) {
+	defer func(current *requirement) { v.requirement = current }(v.requirement)
+	f.SetBoot(v, false, nil)
+	return f.Choose(v, restrictions)
 }
 
 func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error) {
@@ -191,14 +205,27 @@ func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error
 		isDone := s.hasHostWithoutDrawback() || s.best != nil && visitCount > maxVisitCount
 		return !isDone && h.GetFreeBytes() >= v.Spec.MemoryBytes && !s.compareHost(h)
 	})
-	if s.best == nil {
-		return nil, &Error{VM: v, cause: s.cause}
+	switch {
+	case s.best != nil:
+		return s.best, nil
+	case s.cause == causeIncompatible:
+		return nil, &Error{VM: v, cause: s.cause, hostName: s.causeHost.Name, mismatch: v.CheckOffer(s.causeHost.Offer)}
 	}
-	return s.best, nil
+	return nil, &Error{VM: v, cause: s.cause}
 }
 
 // CheckCapacity returns why h cannot take v, or nil. It does not require h to be connected.
-func (h *Host) CheckCapacity(v *VM) error {
+func (h *Host) CheckCapacity(v *VM) error { return h.checkCapacity(v, h.Offer) }
+
+// CheckRequestedMove is CheckCapacity for an operator's choice. It leaves QEMU to the host, which checks
+// the one that it launches before any pause, and so needs no time to notice a new version.
+func (h *Host) CheckRequestedMove(v *VM) error {
+	offer := h.Offer
+	offer.QEMU = nil
+	return h.checkCapacity(v, offer)
+}
+
+func (h *Host) checkCapacity(v *VM, offer Offer) error {
 	usedBytes := h.usedBytes
 	if v.reservation == h {
 		usedBytes -= v.Spec.MemoryBytes
@@ -208,8 +235,8 @@ func (h *Host) CheckCapacity(v *VM) error {
 		return fmt.Errorf("host %s is cordoned", h.Name)
 	case h.Pool != v.Spec.Pool:
 		return fmt.Errorf("host %s is in pool %q, and the VM is in pool %q", h.Name, h.Pool, v.Spec.Pool)
-	case h.Networks.findMissing(v) != "":
-		return fmt.Errorf("host %s does not have %s", h.Name, formatNetwork(v, h.Networks.findMissing(v)))
+	case v.CheckOffer(offer) != nil:
+		return fmt.Errorf("host %s cannot run the VM: %w", h.Name, v.CheckOffer(offer))
 	case freeBytes < v.Spec.MemoryBytes && len(h.reservedVMs) > 0:
 		return fmt.Errorf("host %s has %s of free memory that no drain has reserved, and the VM needs %s", h.Name, humanize.IBytes(freeBytes), humanize.IBytes(v.Spec.MemoryBytes))
 	case freeBytes < v.Spec.MemoryBytes:

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 )
 
@@ -16,25 +17,18 @@ const (
 	Spread Strategy = iota
 	// Pack gives each VM the fullest host that can take it, which keeps the free memory in large pieces.
 	Pack
+	// Gather gives all VMs to one host if it can, an empty one first, which leaves the other hosts as they are.
+	Gather
 )
 
 // ReserveEvacuation reserves a destination for each VM on sources that is not pinned and has no
 // reservation or open move. If it finds no room for all, it returns an *Error and changes nothing.
 // The sources are cordoned and in one pool. It always succeeds if one host can take all of the VMs.
 func (f *Fleet) ReserveEvacuation(strategy Strategy, sources ...*Host) error {
-	var vms []*VM
-	var totalBytes uint64
-	for _, source := range sources {
-		for _, v := range source.boundVMs {
-			if v.reservation == nil && len(v.boundHosts) == 1 && !f.getRestrictions(v).IsPinned {
-				vms, totalBytes = append(vms, v), totalBytes+v.Spec.MemoryBytes
-			}
-		}
-	}
+	vms, totalBytes := f.listEvacuees(sources)
 	if len(vms) == 0 {
 		return nil
 	}
-	slices.SortFunc(vms, compareDifficulty)
 	if _, err := f.chooseUnreserved(vms[0], f.getRestrictions(vms[0])); err != nil {
 		return err
 	}
@@ -43,7 +37,7 @@ func (f *Fleet) ReserveEvacuation(strategy Strategy, sources ...*Host) error {
 	if isOnePool && totalBytes > f.GetFreeBytes(vms[0].Spec.Pool) {
 		return &Error{VM: vms[0], cause: causeOtherVMs}
 	}
-	if strategy == Pack && f.packVMs(vms, new(maxBacktrackCount)) {
+	if strategy == Gather && isOnePool && f.reserveOneHost(vms, totalBytes) || strategy != Spread && f.packVMs(vms, new(maxBacktrackCount)) {
 		return nil
 	}
 	err := f.spreadVMs(vms)
@@ -51,6 +45,31 @@ func (f *Fleet) ReserveEvacuation(strategy Strategy, sources ...*Host) error {
 		return nil
 	}
 	return err
+}
+
+// listEvacuees returns the VMs that ReserveEvacuation places, in its order, and their memory.
+func (f *Fleet) listEvacuees(sources []*Host) (vms []*VM, totalBytes uint64) {
+	for _, source := range sources {
+		for _, v := range source.boundVMs {
+			if v.reservation == nil && len(v.boundHosts) == 1 && !f.getRestrictions(v).IsPinned {
+				vms, totalBytes = append(vms, v), totalBytes+v.Spec.MemoryBytes
+			}
+		}
+	}
+	slices.SortFunc(vms, compareDifficulty)
+	return vms, totalBytes
+}
+
+// ListUnplacedVMs returns an error for each VM on source that no host can take, even by itself.
+func (f *Fleet) ListUnplacedVMs(source *Host) (unplaced []*Error) {
+	vms, _ := f.listEvacuees([]*Host{source})
+	for _, v := range vms {
+		_, err := f.chooseUnreserved(v, f.getRestrictions(v))
+		if cause, isUnplaced := errors.AsType[*Error](err); isUnplaced {
+			unplaced = append(unplaced, cause)
+		}
+	}
+	return unplaced
 }
 
 // compareDifficulty puts the VMs that are hardest to place first.
@@ -115,6 +134,7 @@ func (f *Fleet) reserveOneHost(vms []*VM, totalBytes uint64) bool {
 		destinations = append(destinations, h)
 		return len(destinations) < maxVisitCount
 	})
+	slices.SortStableFunc(destinations, func(a, b *Host) int { return cmp.Compare(min(a.usedBytes, 1), min(b.usedBytes, 1)) })
 	return slices.ContainsFunc(destinations, func(destination *Host) bool {
 		return f.Try(func() bool {
 			for _, v := range vms {

@@ -44,7 +44,7 @@ type Properties struct {
 	CPUCount                  uint32
 	IsConnected, IsCordoned   bool
 	Tier                      Tier
-	Networks                  NetworkSet
+	Offer
 }
 
 // Host is a host's memory and VMs. Its zero value takes no VM until Fleet.UpdateHost.
@@ -59,7 +59,7 @@ type Host struct {
 	rank rank
 }
 
-// VM is a VM's use of hosts. The caller sets Spec and Group before it passes the VM to a Fleet.
+// VM is a VM's use of hosts. The caller sets Spec and Group before it passes the VM to Fleet.SetBoot.
 type VM struct {
 	Spec *apiv1.VmSpec
 	// Group is nil if Spec names none.
@@ -67,6 +67,7 @@ type VM struct {
 	// boundHosts has the source of a migration before its destination.
 	boundHosts  []*Host
 	reservation *Host
+	requirement *requirement
 }
 
 // Group is a set of VMs that never share a host. The caller maintains VMs.
@@ -89,6 +90,7 @@ func (r *Restrictions) ExcludesHost(h *Host) bool {
 type Fleet struct {
 	getRestrictions func(*VM) Restrictions
 	pools           map[string]*pool
+	profiles
 	// undoLog reverts the changes of the trialDepth calls of Try that are open.
 	undoLog    []func()
 	trialDepth int
@@ -112,7 +114,7 @@ func (r rank) compare(other rank) int {
 
 // NewFleet returns a Fleet without hosts. Evacuations call getRestrictions, which must not change the Fleet.
 func NewFleet(getRestrictions func(*VM) Restrictions) *Fleet {
-	return &Fleet{getRestrictions: getRestrictions, pools: map[string]*pool{}}
+	return &Fleet{getRestrictions: getRestrictions, pools: map[string]*pool{}, profiles: profiles{runningRequirements: map[string][]*requirement{}}}
 }
 
 func newPool() *pool {
@@ -235,6 +237,9 @@ func (f *Fleet) reindexHost(h *Host, change func()) {
 
 // UpdateHost adds a host or changes its properties.
 func (f *Fleet) UpdateHost(h *Host, properties Properties) {
+	if h.Offer != properties.Offer && !properties.IsCordoned {
+		f.classVersion++
+	}
 	if h.Properties != properties {
 		f.applyChange(h, nil, func() { h.Properties = properties })
 	}
