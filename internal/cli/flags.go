@@ -100,6 +100,7 @@ func bindHandoffFlags(flags *pflag.FlagSet) func() *apiv1.HandoffOptions {
 	getMode := BindHandoffModeFlag(flags)
 	flags.Var((*DurationValue)(&options.MaxPauseNs), "max-pause", "pause after which an attempt rolls back (default: the source host's --max-pause)")
 	flags.Var((*settings.ByteCount)(&options.BandwidthBytesPerSecond), "bandwidth", "limit on each attempt's pre-copy, per second (default: none)")
+	bindMaxThrottleFlag(flags, &options.MaxThrottle)
 	return func() *apiv1.HandoffOptions {
 		options.Mode = getMode()
 		return options

@@ -172,6 +172,7 @@ func waitForDrain(command *cobra.Command, client *apiclient.Client, drain *apiv1
 	for drain.EndUnixNs == 0 {
 		printer.printNewLines(command, fmt.Sprintf("%d of %d hosts empty, %d VMs remaining, %d migrations open, %d completed, %d retried",
 			drain.EmptiedHostCount, drain.HostCount, drain.RemainingVmCount, drain.OpenCount, drain.CompletedCount, drain.FailedCount), drain.Blockers)
+		printDrainMigrations(command, client, drain)
 		if drain.NeedsOperator {
 			if drain.LostVmCount > 0 {
 				PrintProgress(command, "%s.", describeDrainLosses(drain))

@@ -104,6 +104,7 @@ func buildMigrationFields(migration *apiv1.Migration) table {
 	fields.addField("Started", formatUnixTime(migration.StartUnixNs))
 	metrics := migration.GetResult().GetMetrics()
 	fields.addField("Sent", formatBytes(max(migration.SentBytes, metrics.GetSentBytes())))
+	fields.addField("Progress", describeProgress(migration.Progress))
 	if metrics.GetPauseNs() > 0 {
 		fields.addField("Pause", formatNanoseconds(metrics.PauseNs))
 		fields.addField("Carried requests", metrics.CarriedRequestCount)
@@ -220,6 +221,9 @@ func describeMigration(migration *apiv1.Migration) string {
 	state := formatEnum(migration.State)
 	if migration.State == apiv1.MigrationState_MIGRATION_STATE_IN_PROGRESS && migration.Phase != 0 {
 		state = fmt.Sprintf("%s, %s sent", formatEnum(migration.Phase), formatBytes(migration.SentBytes))
+	}
+	if migration.Progress != nil {
+		state += "; " + describeProgress(migration.Progress)
 	}
 	if metrics := migration.GetResult().GetMetrics(); metrics.GetPauseNs() > 0 {
 		state += fmt.Sprintf(", paused %s, %d requests carried", formatNanoseconds(metrics.PauseNs), metrics.CarriedRequestCount)

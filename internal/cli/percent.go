@@ -4,7 +4,13 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/spf13/pflag"
 )
+
+func bindMaxThrottleFlag(flags *pflag.FlagSet, fraction **float64) {
+	flags.Var(percentValue{fraction}, "max-throttle", "largest share of time for which pre-copy may stop the guest; a VM that needs more stays where it is (default 99%)")
+}
 
 // percentValue is a flag such as 50% for an optional fraction.
 type percentValue struct{ fraction **float64 }

@@ -29,6 +29,7 @@ func newVMCreateCommand() *cobra.Command {
 	request := &apiv1.CreateVmRequest{}
 	command.Flags().StringVar(&request.Host, "host", "", "host of the VM (default: the controller's choice)")
 	command.Flags().BoolVar(&request.AutoRestart, autoRestartFlag, false, autoRestartUsage)
+	bindMaxThrottleFlag(command.Flags(), &request.MaxThrottle)
 	noWait := bindNoWaitFlag(command.Flags())
 	command.PreRunE = func(_ *cobra.Command, arguments []string) (err error) {
 		request.Spec, err = specFlags.buildSpec(arguments[0])
@@ -110,6 +111,7 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	fields.addField("vCPUs", vm.Spec.VcpuCount)
 	addNICFields(&fields, vm.Spec.Nics)
 	fields.addField("Automatic restart", formatYesOrNo(vm.AutoRestart))
+	fields.addField("Max throttle", percentValue{&vm.MaxThrottle}.String())
 	fields.addField("Grant", vm.GrantNumber)
 	fields.addField("Migrations", vm.MigrationCount)
 	fields.addField("Open migration", formatID(vm.MigrationId))

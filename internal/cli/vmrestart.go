@@ -32,18 +32,27 @@ var lostStates = []apiv1.VmState{apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_S
 func newVMUpdateCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("update NAME", "Change a VM's settings")
 	autoRestart := command.Flags().Bool(autoRestartFlag, false, autoRestartUsage+"; --auto-restart=false ends that")
+	request := &apiv1.UpdateVmRequest{}
+	bindMaxThrottleFlag(command.Flags(), &request.MaxThrottle)
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		if !command.Flags().Changed(autoRestartFlag) {
-			return FormatUsageError("no setting is given; pass --auto-restart or --auto-restart=false")
+		if command.Flags().Changed(autoRestartFlag) {
+			request.AutoRestart = autoRestart
+		} else if request.MaxThrottle == nil {
+			return FormatUsageError("no setting is given; pass --auto-restart, --auto-restart=false or --max-throttle")
 		}
 		return nil
 	}
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
-		vm, err := client.UpdateVm(command.Context(), &apiv1.UpdateVmRequest{Name: arguments[0], AutoRestart: autoRestart})
+		request.Name = arguments[0]
+		vm, err := client.UpdateVm(command.Context(), request)
 		if err != nil {
 			return err
 		}
-		return PrintResult(command, vm, "%s Automatic restart: %s.", describeVM(vm), formatYesOrNo(vm.AutoRestart))
+		description := describeVM(vm)
+		if vm.MaxThrottle != nil {
+			description += " Max throttle: " + formatPercent(*vm.MaxThrottle) + "."
+		}
+		return PrintResult(command, vm, "%s Automatic restart: %s.", description, formatYesOrNo(vm.AutoRestart))
 	})
 }
 

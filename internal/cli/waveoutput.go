@@ -143,6 +143,10 @@ func printPlan(command *cobra.Command, plan *apiv1.WavePlan, patchTime time.Dura
 	fields.addField("Free memory", formatBytes(plan.FreeMemoryBytes))
 	fields.addField("Estimated duration", fmt.Sprintf("%s, at %s per patch and %s/s per migration (%s)",
 		time.Duration(plan.EstimatedDurationNs).Round(time.Second), patchTime, formatBytes(plan.TransferBytesPerSecond), basis))
+	if plan.HostBytesPerSecond > 0 {
+		fields.addField("Rate per host", formatBytes(plan.HostBytesPerSecond)+"/s")
+	}
+	fields.addField("Will need throttling", describeThrottledVMs(plan))
 	fields.addField("Blockers", plan.BlockerCount)
 	return printWithBlockers(command, fields, plan.Blockers)
 }

@@ -40,7 +40,8 @@ func (m *Machine) GetReport() *nodepb.CopyReport {
 		report.OutgoingAttemptId = record.Outgoing.AttemptId
 		report.OutgoingPhase = m.attempt.phase
 		if m.attempt.transfer != nil {
-			report.OutgoingSentBytes = m.attempt.transfer.GetMetrics().SentBytes
+			metrics := m.attempt.transfer.GetMetrics()
+			report.OutgoingSentBytes, report.OutgoingProgress = metrics.SentBytes, metrics.Progress
 		}
 	}
 	switch {

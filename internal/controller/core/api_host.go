@@ -108,7 +108,7 @@ func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.Uncord
 
 // DrainHosts implements the operator API.
 func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.Drain], err error) {
-	if err := validateOptions(request.Options); err != nil {
+	if err := cmp.Or(validateOptions(request.Options), c.checkThrottleOption(request.Options)); err != nil {
 		return query, err
 	}
 	if request.Concurrency > maxConcurrency {

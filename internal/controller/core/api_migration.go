@@ -41,7 +41,7 @@ func validateOptions(options *apiv1.HandoffOptions) error {
 func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateVmResponse], error) {
 	requestID := cmp.Or(request.RequestId, c.newID())
 	vmID, err := c.mutateVM(requestID, request.Name, func(v *vm) error {
-		if err := cmp.Or(validateOptions(request.Options), c.checkMove(v, request)); err != nil {
+		if err := cmp.Or(validateOptions(request.Options), c.checkThrottleOption(request.Options), c.checkMove(v, request)); err != nil {
 			return err
 		}
 		if c.canSupersedeAttempt(v) {
@@ -285,5 +285,8 @@ func newPageScan(request *apiv1.ListMigrationsRequest) (archive.Scan, error) {
 func (c *Core) buildMigrationView(a *attempt) *apiv1.Migration {
 	view := proto.CloneOf(a.Migration)
 	view.Reason, view.Remedy = c.explainAttempt(a)
+	if a.State == migrationInProgress && a.source != nil && a.source.reports[a.VmId].GetOutgoingAttemptId() == a.Id {
+		view.Progress = a.source.reports[a.VmId].OutgoingProgress
+	}
 	return view
 }

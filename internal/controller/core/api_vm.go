@@ -77,7 +77,10 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
 			spec.Pool = h.getPool()
 		}
-		value := &record.Vm{Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), AutoRestart: request.AutoRestart}
+		value := &record.Vm{Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), AutoRestart: request.AutoRestart, MaxThrottle: request.MaxThrottle}
+		if err := c.checkMaxThrottle(request.MaxThrottle); err != nil {
+			return 0, err
+		}
 		if err := c.checkPlacement(&vm{Vm: value, vmSchedule: vmSchedule{group: c.groups[spec.Group]}}, request.Host); err != nil {
 			return 0, err
 		}
@@ -209,6 +212,12 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 // UpdateVM implements the operator API.
 func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
+		if err := c.checkMaxThrottle(request.MaxThrottle); err != nil {
+			return err
+		}
+		if request.MaxThrottle != nil {
+			v.edit().MaxThrottle = request.MaxThrottle
+		}
 		if request.AutoRestart != nil {
 			v.edit().AutoRestart = *request.AutoRestart
 		}

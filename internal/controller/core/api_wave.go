@@ -83,7 +83,7 @@ func (c *Core) completePolicy(requested *apiv1.WavePolicy, hostCount int) (*apiv
 		policy.Concurrency = uint32(slotCount)
 		policy.Options.BandwidthBytesPerSecond = min(cmp.Or(policy.Options.BandwidthBytesPerSecond, share), share)
 	}
-	return policy, validateOptions(policy.Options)
+	return policy, cmp.Or(validateOptions(policy.Options), c.checkThrottleOption(policy.Options))
 }
 
 // selectWaveHosts returns the hosts of a request in the order of their names, and its complete policy.

@@ -102,7 +102,7 @@ func (c *Core) startAttempt(v *vm, destination *host, migration *apiv1.Migration
 func (c *Core) createAttempt(v *vm, migration *apiv1.Migration) *attempt {
 	migration.Sequence = c.lastSequence + 1
 	migration.VmId, migration.VmName, migration.Source = v.Spec.Id, v.Spec.Name, v.Owner.Host
-	migration.AttemptNumber = v.FailedAttemptCount + 1
+	migration.AttemptNumber, migration.Options = v.FailedAttemptCount+1, v.limitThrottle(migration.Options)
 	migration.State, migration.StartUnixNs = migrationInProgress, c.clock.Now().UnixNano()
 	a := c.addAttempt(&record.Attempt{Migration: migration, SourceBootId: v.Owner.BootId})
 	c.writes.Create(a.stored)

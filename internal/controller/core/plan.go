@@ -36,6 +36,7 @@ func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error)
 		for _, v := range h.vms {
 			if c.getShownHost(v) == h {
 				plan.VmCount++
+				addThrottlePrediction(plan, v)
 			}
 		}
 		blockers := c.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
@@ -114,14 +115,17 @@ func (c *Core) listPlanBlockers(h *host, maxPause time.Duration) (blockers []*ap
 
 func (c *Core) measureTransferRate(plan *apiv1.WavePlan) {
 	var memoryBytes, seconds float64
+	hostRate := hostRateSamples{}
 	c.residentAttempts.Reverse(func(_ uint64, a *attempt) bool {
 		if v := c.vms[a.VmId]; v != nil && a.State == migrationCompleted && a.EndUnixNs > a.StartUnixNs {
 			memoryBytes += float64(v.Spec.MemoryBytes)
 			seconds += time.Duration(a.EndUnixNs - a.StartUnixNs).Seconds()
 			plan.SampleCount++
+			hostRate.addSample(a.Migration, v.Spec.MemoryBytes)
 		}
 		return plan.SampleCount < maxSampleCount
 	})
+	plan.HostBytesPerSecond = hostRate.getBytesPerSecond()
 	plan.TransferBytesPerSecond = assumedTransferRate
 	if plan.SampleCount > 0 {
 		plan.TransferBytesPerSecond = max(uint64(memoryBytes/seconds), 1)
@@ -141,6 +145,9 @@ func (c *Core) addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch) {
 			longestBytes = max(longestBytes, v.Spec.MemoryBytes)
 		}
 		batchBytes, longestBytes = batchBytes+hostBytes, max(longestBytes, hostBytes/uint64(plan.Policy.MaxPerSource))
+		if plan.HostBytesPerSecond > 0 { // The migrations of a host share its link.
+			longestBytes = max(longestBytes, uint64(float64(hostBytes)*float64(plan.TransferBytesPerSecond)/float64(plan.HostBytesPerSecond)))
+		}
 		plan.MigrationCount += uint32(len(vms))
 	}
 	for _, v := range batch.Canaries {

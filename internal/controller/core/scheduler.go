@@ -135,6 +135,7 @@ func (c *Core) onVMReconciled(v *vm) {
 
 // onAttemptClosed is called last in the group that saves the VM and its final attempt.
 func (c *Core) onAttemptClosed(v *vm, a *attempt) {
+	c.recordDirtyRate(v, a)
 	switch {
 	case a.State == migrationCompleted:
 		c.recordArrival(v, a)

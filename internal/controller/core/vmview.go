@@ -155,7 +155,7 @@ func (c *Core) getShownHost(v *vm) *host {
 func (c *Core) buildVMView(v *vm) *apiv1.Vm {
 	view := &apiv1.Vm{
 		Spec: v.Spec, State: v.shownState, GrantNumber: v.Owner.GetGrantNumber(), MigrationCount: v.MigrationCount, CreateUnixNs: v.CreateUnixNs,
-		LastHost: v.Owner.GetHost(), AutoRestart: v.AutoRestart,
+		LastHost: v.Owner.GetHost(), AutoRestart: v.AutoRestart, MaxThrottle: v.MaxThrottle,
 	}
 	if h := c.getShownHost(v); h != nil {
 		view.Host, view.IsHostConnected = h.Name, h.isConnected()

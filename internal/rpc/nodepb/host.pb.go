@@ -825,9 +825,10 @@ type CopyReport struct {
 	// With is_held: the replays that the source's outcomes have finished.
 	ForwardedCompletionCount uint64 `protobuf:"varint,25,opt,name=forwarded_completion_count,json=forwardedCompletionCount,proto3" json:"forwarded_completion_count,omitempty"`
 	// The open attempt of which this host is the source.
-	OutgoingAttemptId uint64          `protobuf:"fixed64,7,opt,name=outgoing_attempt_id,json=outgoingAttemptId,proto3" json:"outgoing_attempt_id,omitempty"`
-	OutgoingPhase     v1.HandoffPhase `protobuf:"varint,8,opt,name=outgoing_phase,json=outgoingPhase,proto3,enum=drainless.v1.HandoffPhase" json:"outgoing_phase,omitempty"`
-	OutgoingSentBytes uint64          `protobuf:"varint,9,opt,name=outgoing_sent_bytes,json=outgoingSentBytes,proto3" json:"outgoing_sent_bytes,omitempty"`
+	OutgoingAttemptId uint64              `protobuf:"fixed64,7,opt,name=outgoing_attempt_id,json=outgoingAttemptId,proto3" json:"outgoing_attempt_id,omitempty"`
+	OutgoingPhase     v1.HandoffPhase     `protobuf:"varint,8,opt,name=outgoing_phase,json=outgoingPhase,proto3,enum=drainless.v1.HandoffPhase" json:"outgoing_phase,omitempty"`
+	OutgoingSentBytes uint64              `protobuf:"varint,9,opt,name=outgoing_sent_bytes,json=outgoingSentBytes,proto3" json:"outgoing_sent_bytes,omitempty"`
+	OutgoingProgress  *v1.PrecopyProgress `protobuf:"bytes,120,opt,name=outgoing_progress,json=outgoingProgress,proto3" json:"outgoing_progress,omitempty"`
 	// Why the guest is paused, or why the last copy ended.
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Without a copy: the last one had the right to run and ended here, instead
@@ -982,6 +983,13 @@ func (x *CopyReport) GetOutgoingSentBytes() uint64 {
 		return x.OutgoingSentBytes
 	}
 	return 0
+}
+
+func (x *CopyReport) GetOutgoingProgress() *v1.PrecopyProgress {
+	if x != nil {
+		return x.OutgoingProgress
+	}
+	return nil
 }
 
 func (x *CopyReport) GetReason() string {
@@ -2570,7 +2578,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x0f\n" +
-	"\rHostHeartbeat\"\xa9\b\n" +
+	"\rHostHeartbeat\"\xf5\b\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
 	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12,\n" +
@@ -2587,7 +2595,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x1aforwarded_completion_count\x18\x19 \x01(\x04R\x18forwardedCompletionCount\x12.\n" +
 	"\x13outgoing_attempt_id\x18\a \x01(\x06R\x11outgoingAttemptId\x12A\n" +
 	"\x0eoutgoing_phase\x18\b \x01(\x0e2\x1a.drainless.v1.HandoffPhaseR\routgoingPhase\x12.\n" +
-	"\x13outgoing_sent_bytes\x18\t \x01(\x04R\x11outgoingSentBytes\x12\x16\n" +
+	"\x13outgoing_sent_bytes\x18\t \x01(\x04R\x11outgoingSentBytes\x12J\n" +
+	"\x11outgoing_progress\x18x \x01(\v2\x1d.drainless.v1.PrecopyProgressR\x10outgoingProgress\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12$\n" +
 	"\x0ehas_ended_here\x18\v \x01(\bR\fhasEndedHere\x121\n" +
@@ -2741,47 +2750,48 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
-	(CopyState)(0),            // 0: drainless.v1.CopyState
-	(*HostMessage)(nil),       // 1: drainless.v1.HostMessage
-	(*HostHello)(nil),         // 2: drainless.v1.HostHello
-	(*ReleaseMark)(nil),       // 3: drainless.v1.ReleaseMark
-	(*BootCheck)(nil),         // 4: drainless.v1.BootCheck
-	(*NetworkReport)(nil),     // 5: drainless.v1.NetworkReport
-	(*NetworkPeers)(nil),      // 6: drainless.v1.NetworkPeers
-	(*NetworkPeer)(nil),       // 7: drainless.v1.NetworkPeer
-	(*HostHeartbeat)(nil),     // 8: drainless.v1.HostHeartbeat
-	(*CopyReport)(nil),        // 9: drainless.v1.CopyReport
-	(*HostCommand)(nil),       // 10: drainless.v1.HostCommand
-	(*CheckHealth)(nil),       // 11: drainless.v1.CheckHealth
-	(*CheckBoot)(nil),         // 12: drainless.v1.CheckBoot
-	(*Assignment)(nil),        // 13: drainless.v1.Assignment
-	(*DiskAssignment)(nil),    // 14: drainless.v1.DiskAssignment
-	(*StartCopy)(nil),         // 15: drainless.v1.StartCopy
-	(*EndedGrants)(nil),       // 16: drainless.v1.EndedGrants
-	(*StopCopy)(nil),          // 17: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),      // 18: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),      // 19: drainless.v1.StartAttempt
-	(*CancelAttempt)(nil),     // 20: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),    // 21: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil), // 22: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),    // 23: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),       // 24: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),      // 25: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),      // 26: drainless.v1.CommandReply
-	(*WatchQemuSupport)(nil),  // 27: drainless.v1.WatchQemuSupport
-	nil,                       // 28: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),  // 29: drainless.v1.AttemptResult
-	(*v1.QemuSupport)(nil),    // 30: drainless.v1.QemuSupport
-	(*v1.NetworkStatus)(nil),  // 31: drainless.v1.NetworkStatus
-	(*Origin)(nil),            // 32: drainless.v1.Origin
-	(v1.HandoffPhase)(0),      // 33: drainless.v1.HandoffPhase
-	(v1.GuestState)(0),        // 34: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),     // 35: drainless.v1.DiskImpact
-	(*LogPosition)(nil),       // 36: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),         // 37: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 38: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),       // 39: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),    // 40: drainless.v1.GuestStatus
+	(CopyState)(0),             // 0: drainless.v1.CopyState
+	(*HostMessage)(nil),        // 1: drainless.v1.HostMessage
+	(*HostHello)(nil),          // 2: drainless.v1.HostHello
+	(*ReleaseMark)(nil),        // 3: drainless.v1.ReleaseMark
+	(*BootCheck)(nil),          // 4: drainless.v1.BootCheck
+	(*NetworkReport)(nil),      // 5: drainless.v1.NetworkReport
+	(*NetworkPeers)(nil),       // 6: drainless.v1.NetworkPeers
+	(*NetworkPeer)(nil),        // 7: drainless.v1.NetworkPeer
+	(*HostHeartbeat)(nil),      // 8: drainless.v1.HostHeartbeat
+	(*CopyReport)(nil),         // 9: drainless.v1.CopyReport
+	(*HostCommand)(nil),        // 10: drainless.v1.HostCommand
+	(*CheckHealth)(nil),        // 11: drainless.v1.CheckHealth
+	(*CheckBoot)(nil),          // 12: drainless.v1.CheckBoot
+	(*Assignment)(nil),         // 13: drainless.v1.Assignment
+	(*DiskAssignment)(nil),     // 14: drainless.v1.DiskAssignment
+	(*StartCopy)(nil),          // 15: drainless.v1.StartCopy
+	(*EndedGrants)(nil),        // 16: drainless.v1.EndedGrants
+	(*StopCopy)(nil),           // 17: drainless.v1.StopCopy
+	(*RevokeGrants)(nil),       // 18: drainless.v1.RevokeGrants
+	(*StartAttempt)(nil),       // 19: drainless.v1.StartAttempt
+	(*CancelAttempt)(nil),      // 20: drainless.v1.CancelAttempt
+	(*ReleaseBarrier)(nil),     // 21: drainless.v1.ReleaseBarrier
+	(*AcknowledgeResult)(nil),  // 22: drainless.v1.AcknowledgeResult
+	(*UpdateSegments)(nil),     // 23: drainless.v1.UpdateSegments
+	(*ControlCopy)(nil),        // 24: drainless.v1.ControlCopy
+	(*DescribeCopy)(nil),       // 25: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),       // 26: drainless.v1.CommandReply
+	(*WatchQemuSupport)(nil),   // 27: drainless.v1.WatchQemuSupport
+	nil,                        // 28: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),   // 29: drainless.v1.AttemptResult
+	(*v1.QemuSupport)(nil),     // 30: drainless.v1.QemuSupport
+	(*v1.NetworkStatus)(nil),   // 31: drainless.v1.NetworkStatus
+	(*Origin)(nil),             // 32: drainless.v1.Origin
+	(v1.HandoffPhase)(0),       // 33: drainless.v1.HandoffPhase
+	(*v1.PrecopyProgress)(nil), // 34: drainless.v1.PrecopyProgress
+	(v1.GuestState)(0),         // 35: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),      // 36: drainless.v1.DiskImpact
+	(*LogPosition)(nil),        // 37: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),          // 38: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil),  // 39: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),        // 40: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),     // 41: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
@@ -2804,42 +2814,43 @@ var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	7,  // 17: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
 	0,  // 18: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
 	33, // 19: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	34, // 20: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	35, // 21: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	15, // 22: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	17, // 23: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	18, // 24: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	19, // 25: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	20, // 26: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	21, // 27: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	22, // 28: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	23, // 29: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	24, // 30: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	25, // 31: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	11, // 32: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	12, // 33: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	27, // 34: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
-	6,  // 35: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
-	3,  // 36: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	36, // 37: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	37, // 38: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	31, // 39: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	37, // 40: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	14, // 41: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	16, // 42: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	13, // 43: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	13, // 44: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	38, // 45: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	39, // 46: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	40, // 47: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	13, // 48: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 49: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 50: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	50, // [50:51] is the sub-list for method output_type
-	49, // [49:50] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	34, // 20: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
+	35, // 21: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	36, // 22: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	15, // 23: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	17, // 24: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	18, // 25: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	19, // 26: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	20, // 27: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	21, // 28: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	22, // 29: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	23, // 30: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	24, // 31: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	25, // 32: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	11, // 33: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	12, // 34: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	27, // 35: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	6,  // 36: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
+	3,  // 37: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	37, // 38: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	38, // 39: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	31, // 40: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	38, // 41: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	14, // 42: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	16, // 43: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	13, // 44: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	13, // 45: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	39, // 46: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	40, // 47: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	41, // 48: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	13, // 49: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 50: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 51: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	51, // [51:52] is the sub-list for method output_type
+	50, // [50:51] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
