@@ -8,7 +8,6 @@ These commits are in the history, and their changes are not in the tree. None ha
 | 5b3d244 | Make placement, waves and a VM's state depend on its networks |
 | 27285bb | Draft the disk of each UEFI VM's variables |
 | 81e5c79 | Decide compatibility in one function, and refuse unsafe VMMs |
-| 0b02f3f | Draft witnessed records |
 | eaee4b5 | Draft core/grants and the cleanup at a new generation |
 | 9ff49fb | Draft host approval, revocation and the removal guard |
 | a7a2fd0 | Draft the state machine and registry of reboot permits |

@@ -9,7 +9,7 @@ import (
 )
 
 func TestSeedsOfKnownIssuesKeepThePromises(t *testing.T) {
-	for issue, seed := range map[string]uint64{"restore-discards-rebuilt-voter": 19000054523, "simulation-never-abandons-empty-snapshot": 19000085678} {
+	for issue, seed := range map[string]uint64{"restore-discards-rebuilt-voter": 19000054523} {
 		t.Run(issue, func(t *testing.T) {
 			var violation error
 			if result := Run(seed, nil); result.Violation != nil {
