@@ -75,6 +75,10 @@ func TestRecordsThatLackAReleaseServeNothingUntilAConfirmation(t *testing.T) {
 		"drain and snapshot":   {releaseLine: "host drain host-1", save: (*testCluster).saveSnapshot},
 		"wave without reboots": {releaseLine: "wave start --acknowledge --no-reboot", save: (*testCluster).saveSnapshot},
 		"backup from the wave": {releaseLine: "wave start --acknowledge", save: (*testCluster).saveBackup, isSavedInWave: true},
+		"agent is down and backup": {
+			releaseLine: "wave start --acknowledge", save: (*testCluster).saveBackup,
+			afterRelease: func(c *testCluster) { c.GetNode("host-1").Kill() },
+		},
 		"agent is down": {
 			releaseLine: "wave start --acknowledge", save: (*testCluster).saveSnapshot,
 			afterRelease: func(c *testCluster) { c.GetNode("host-1").Kill() },

@@ -71,27 +71,6 @@ func TestDiskOfAVMThatTheBackupLacksIsNotDeleted(t *testing.T) {
 	c.requireProgress("web")
 }
 
-func TestHostThatALaterWaveReleasedIsCordonedAfterARestore(t *testing.T) {
-	c := startCluster(t, cluster.Config{})
-	backupPath, hostsPath := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "hosts")
-	require.NoError(t, os.WriteFile(hostsPath, []byte("host-1\n"), 0o600))
-	c.runLine("controller backup " + backupPath)
-	c.runLine("wave start --acknowledge --no-wait --hosts " + hostsPath)
-	c.WaitUntil("host-1 is safe", func() bool { return c.GetHost("host-1").IsSafeToReboot })
-	c.GetNode("host-1").Kill()
-	c.restoreController(backupPath)
-	c.startNode("host-1")
-	c.waitForConnection("host-1", true)
-	require.True(t, c.GetHost("host-1").IsCordoned)
-	c.requireFailure("host uncordon host-1", "may be about to reboot")
-
-	c.powerOffHost("host-1")
-	c.waitForConnection("host-1", false)
-	c.startNode("host-1")
-	c.waitForConnection("host-1", true)
-	c.runLine("host uncordon host-1")
-}
-
 func TestCopyDoesNotDisplaceAFrozenStoreNode(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	store := c.GetNode("store-0")

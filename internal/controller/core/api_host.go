@@ -23,18 +23,7 @@ func (c *Core) findHost(name string) (*host, error) { return findByName(&c.hosts
 
 // findHosts returns each named host once.
 func (c *Core) findHosts(names []string) ([]*host, error) {
-	if len(names) == 0 {
-		return nil, newInvalidError("the list of host names is empty")
-	}
-	var hosts []*host
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		h, err := c.findHost(name)
-		if err != nil {
-			return nil, err
-		}
-		hosts = append(hosts, h)
-	}
-	return hosts, nil
+	return unwrapHosts(c.Machines.FindHosts(names))
 }
 
 // mutateHosts applies an idempotent mutate to each host of selectHosts in a group of its own,
@@ -54,20 +43,11 @@ func (c *Core) mutateHosts(requestID uint64, selectHosts func() ([]*host, error)
 	return err
 }
 
-func (c *Core) setCordoned(h *host, isCordoned bool) {
-	h.IsCordoned = isCordoned
-	c.counts.updateCordoned(h)
-	c.saveHost(h)
-	c.updatePlacement(h)
-	c.hostQueue.Push(h)
-}
-
 // CordonHosts implements the operator API.
 func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHostsResponse, error) {
 	selectHosts := func() ([]*host, error) { return c.findHosts(request.Names) }
 	return &apiv1.CordonHostsResponse{}, c.mutateHosts(request.RequestId, selectHosts, func(h *host, _ int) {
-		h.HasOperatorCordon = true
-		c.setCordoned(h, true)
+		h.Cordon()
 		if member := h.waveHost; member != nil {
 			member.stored.StaysCordoned, member.candidate.StaysCordoned = true, true
 			c.save(member.stored)
@@ -78,14 +58,9 @@ func (c *Core) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.CordonHost
 // UncordonHosts implements the operator API.
 func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.UncordonHostsResponse, error) {
 	selectHosts := func() ([]*host, error) {
-		hosts, err := c.findMachines(request.Names)
+		hosts, err := unwrapHosts(c.Machines.FindMachines(request.Names))
 		for _, h := range hosts {
-			if h.Unapproved != nil && !h.IsCordoned && h.WaveId == 0 {
-				return nil, newStateError("%s stays cordoned: %s", h.Name, machine.DescribeUnapproved(h.Host))
-			}
-			if cause := c.findRebootCause(h); cause != "" && !request.Force {
-				return nil, newStateError("%s may be about to reboot: %s. If it certainly will not, use --force", h.Name, cause)
-			}
+			err = cmp.Or(err, h.CheckUncordon(request.Force))
 		}
 		return hosts, err
 	}
@@ -97,11 +72,10 @@ func (c *Core) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv1.Uncord
 			}
 		}
 		if h.IsCordoned && h.Maintenance != nil {
-			h.Maintenance = &record.HostMaintenance{IsProven: h.Maintenance.IsProven}
+			h.EditMaintenance().WaveId, h.EditMaintenance().SuspectReason = 0, ""
 		}
 		c.skipWaveHost(h, "an operator uncordoned the host")
-		h.HasOperatorCordon = false
-		c.setCordoned(h, false)
+		h.Uncordon()
 		c.setWave(h, nil)
 	})
 }
@@ -129,8 +103,7 @@ func (c *Core) DrainHosts(request *apiv1.DrainHostsRequest) (query Query[*apiv1.
 			}})
 		}
 		c.skipWaveHost(h, "an operator drained the host")
-		h.HasOperatorCordon = true
-		c.setCordoned(h, true)
+		h.Cordon()
 		c.setWave(h, w)
 	})
 	if err != nil {
@@ -175,13 +148,11 @@ func (c *Core) buildDrainView(w *wave) *apiv1.Drain {
 
 // listBlockers returns what keeps a host of a drain or a wave from making progress now.
 func (c *Core) listBlockers(h *host) []*apiv1.DrainBlocker {
-	if member := h.waveHost; member != nil && member.Phase != hostDraining && (!h.isConnected() || !c.isSafetyWithdrawn(member)) {
+	if member := h.waveHost; member != nil && member.Phase != hostDraining && (!h.IsConnected() || !c.isSafetyWithdrawn(member)) {
 		return c.listPatchBlockers(member)
 	}
-	if describe := c.findUnsafeCause(h); describe != nil && len(h.vms) == 0 {
-		needsOperator := c.isHookAbandoned(h) || h.waveHost == nil && c.isWarm && c.findGuestCause(h) == nil && c.needsOperatorForMachine(h)
-		needsOperator = needsOperator || h.waveHost == nil && c.isWarm && !h.isConnected() && h.IsConfirmedDown && !h.isConfirmedInTerm
-		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: describe(), NeedsOperator: needsOperator}}
+	if blocker := h.FindBlocker(); blocker != machine.None && len(h.vms) == 0 {
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: h.DescribeBlocker(blocker), NeedsOperator: h.IsHookAbandoned() || h.waveHost == nil && h.NeedsOperator(blocker)}}
 	}
 	var blockers []*apiv1.DrainBlocker
 	for _, v := range h.vms {
@@ -201,12 +172,12 @@ func (c *Core) listPatchBlockers(member *waveHost) []*apiv1.DrainBlocker {
 	switch h := member.host; {
 	case member.Phase == hostQueued && member.candidate.Cause != nil && member.wave.patch.countOutOfService() == 0 && member.wave.getStageRoom() > 0:
 		return []*apiv1.DrainBlocker{buildAdmissionBlocker(&member.candidate)}
-	case member.Phase == hostPatching && c.isHookAbandoned(h):
-		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: c.describeOpenHook(h), NeedsOperator: true}}
-	case member.Phase == hostChecking && h.isConnected() && h.isSecondRebootPending():
-		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: describeSecondReboot(h.Name)}}
-	case member.Phase == hostChecking && h.isConnected() && c.findAbsentNode(h) != "":
-		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: c.findAbsentNode(h)}}
+	case member.Phase == hostPatching && h.IsHookAbandoned():
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: h.DescribeOpenHook(), NeedsOperator: true}}
+	case member.Phase == hostChecking && h.IsConnected() && h.GetPermit().IsSecondReboot:
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: h.DescribeSecondReboot()}}
+	case member.Phase == hostChecking && h.IsConnected() && h.DescribeAbsentNode() != "":
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: h.DescribeAbsentNode()}}
 	}
 	return nil
 }
@@ -220,7 +191,7 @@ func (c *Core) WaitForSafeHosts(request *apiv1.WaitForSafeHostsRequest) (query Q
 	query.Poll = func() (*apiv1.WaitForSafeHostsResponse, bool, error) {
 		response := &apiv1.WaitForSafeHostsResponse{}
 		for _, h := range hosts {
-			if len(h.vms) == 0 && c.findUnsafeCause(h) == nil {
+			if len(h.vms) == 0 && h.FindBlocker() == machine.None {
 				response.SafeNames = append(response.SafeNames, h.Name)
 			}
 		}
@@ -241,7 +212,7 @@ func (c *Core) GetHost(request *apiv1.GetHostRequest) (*apiv1.Host, error) {
 // ListHosts implements the operator API.
 func (c *Core) ListHosts(request *apiv1.ListHostsRequest) (*apiv1.ListHostsResponse, error) {
 	views, token, err := listPage(&c.hostsByName, request.Page, request.NamePrefix, func(h *host) *apiv1.Host {
-		if request.OnlyCordoned && !machine.IsOutOfService(h.Host) || request.OnlyDisconnected && h.isConnected() || !h.hasLabels(request.Labels) {
+		if request.OnlyCordoned && !h.IsOutOfService() || request.OnlyDisconnected && h.IsConnected() || !h.HasLabels(request.Labels) {
 			return nil
 		}
 		return c.buildHostView(h)
@@ -249,29 +220,17 @@ func (c *Core) ListHosts(request *apiv1.ListHostsRequest) (*apiv1.ListHostsRespo
 	return &apiv1.ListHostsResponse{Hosts: views, NextPageToken: token}, err
 }
 
-func (h *host) hasLabels(labels map[string]string) bool {
-	for key, expected := range labels {
-		if value, ok := h.Labels[key]; !ok || value != expected {
-			return false
-		}
-	}
-	return true
-}
-
 func (c *Core) buildHostView(h *host) *apiv1.Host {
 	view := &apiv1.Host{
-		Name: h.Name, IsConnected: h.isConnected(), IsCordoned: machine.IsOutOfService(h.Host), IsConfirmedDown: h.IsConfirmedDown,
+		Name: h.Name, IsConnected: h.IsConnected(), IsCordoned: h.IsOutOfService(), IsConfirmedDown: h.IsConfirmedDown,
 		BootId: h.BootId, HandoffAddress: h.HandoffAddress, FailureDomain: h.FailureDomain, Labels: h.Labels, Networks: h.Networks,
 		NetworkStatuses: c.networks.ListStatuses(h.Name),
-		MemoryBytes:     h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: cmp.Or(c.describeMaintenance(h), machine.DescribeUnapproved(h.Host)),
+		MemoryBytes:     h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: h.DescribeMaintenance(),
 		VmCount: uint32(len(h.vms)), DrainId: h.WaveId, Controller: h.controller,
-		MachineId: h.getMachineID(), Refusal: c.refusals[h.Name], KernelVersion: h.KernelVersion, AgentVersion: h.AgentVersion,
+		MachineId: h.Origin.GetMachineId(), Refusal: c.refusals[h.Name], KernelVersion: h.KernelVersion, AgentVersion: h.AgentVersion,
 	}
-	if describe := c.findUnsafeCause(h); describe != nil {
-		view.UnsafeReason = describe()
-	} else {
-		view.IsSafeToReboot = true
-	}
+	blocker := h.FindBlocker()
+	view.IsSafeToReboot, view.UnsafeReason = blocker == machine.None, h.DescribeBlocker(blocker)
 	for _, v := range h.vms {
 		view.UsedMemoryBytes += v.Spec.MemoryBytes
 		view.UsedVcpuCount += v.Spec.VcpuCount

@@ -101,7 +101,7 @@ func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 		return newStateError("VM %q is already migrating", request.Name)
 	case v.state != apiv1.VmState_VM_STATE_RUNNING:
 		return newStateError("VM %q is not running", request.Name)
-	case c.isUnreachable(owner):
+	case owner.IsUnreachable():
 		return newStateError("VM %q is on %s, which is disconnected", request.Name, owner.Name)
 	case request.Destination == owner.Name:
 		return newStateError("VM %q is already on %s", request.Name, owner.Name)
@@ -111,7 +111,7 @@ func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 	}
 	err := c.checkPlacement(v, request.Destination)
 	if a := v.attempt; a != nil && status.Code(err) == codes.ResourceExhausted && cmp.Or(request.Destination, a.Source) == a.Source &&
-		a.source.isConnected() && !a.source.IsCordoned {
+		a.source.IsConnected() && !a.source.IsCordoned {
 		return nil // The open attempt still reserves the VM's memory on its source.
 	}
 	return err

@@ -92,7 +92,13 @@ func (c *Core) ListStores(request *apiv1.ListStoresRequest) (*apiv1.ListStoresRe
 
 // AddStore implements the operator API.
 func (c *Core) AddStore(request *apiv1.AddStoreRequest) (Query[*apiv1.Store], error) {
-	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error { return c.storage.SetRemoved(s, false) })
+	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error {
+		err := c.storage.SetRemoved(s, false)
+		if err == nil {
+			c.Machines.ApproveStore(s)
+		}
+		return err
+	})
 }
 
 // RemoveStore implements the operator API.
@@ -124,7 +130,7 @@ func (c *Core) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (q
 	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error {
 		// A node that has no stream to the leader may still serve hosts.
 		if duration > 0 && !request.Force {
-			isReleased := func(other *segments.Store) bool { return c.isMachineReleased(other.Origin) }
+			isReleased := func(other *segments.Store) bool { return c.Machines.IsStoreDown(other.Name) }
 			if cause := c.storage.FindOutageCause(s, isReleased); cause != "" {
 				return errors.New(cause)
 			}

@@ -13,7 +13,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/grants"
-	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
@@ -173,9 +172,9 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 	switch {
 	case err != nil:
 		return err
-	case c.isUnreachable(h):
+	case h.IsUnreachable():
 		return newStateError("host %s is disconnected", h.Name)
-	case machine.IsOutOfService(h.Host):
+	case h.IsOutOfService():
 		return newStateError("host %s is cordoned", h.Name)
 	}
 	if err := c.checkHostCapacity(h, v); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/record"
 )
 
@@ -92,18 +93,22 @@ func (c *Core) selectWaveHosts(request *apiv1.StartWaveRequest) (hosts []*host, 
 	case len(labels) > 0 && len(request.Names) > 0:
 		return nil, nil, newInvalidError("names and labels exclude each other")
 	case len(labels) > 0:
-		if hosts = slices.DeleteFunc(c.hostsByName.Values(), func(h *host) bool { return !h.hasLabels(labels) }); len(hosts) == 0 {
+		if hosts = slices.DeleteFunc(c.hostsByName.Values(), func(h *host) bool { return !h.HasLabels(labels) }); len(hosts) == 0 {
 			return nil, nil, status.Errorf(codes.NotFound, "no host has the labels %.100q", labels)
 		}
 	default:
-		if hosts, err = c.findMachines(request.GetNames()); err != nil {
+		if hosts, err = unwrapHosts(c.Machines.FindMachines(request.GetNames())); err != nil {
 			return nil, nil, err
 		}
 	}
 	if policy, err = c.completePolicy(request.Policy, len(hosts)); err != nil {
 		return nil, nil, err
 	}
-	return hosts, policy, cmp.Or(c.checkHostless(hosts), c.checkHostOptions(hosts, policy.Options))
+	var machines []*machine.Host
+	for _, h := range hosts {
+		machines = append(machines, h.Host)
+	}
+	return hosts, policy, cmp.Or(machine.CheckWaveMembers(machines), c.checkHostOptions(hosts, policy.Options))
 }
 
 // StartWave implements the operator API. Each host joins in a group of its own,

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/machine"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -44,7 +45,7 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 	}
 	for _, name := range request.RunningNames {
 		if member, _ := w.patch.members.Get(name); member != nil {
-			member.host.hookReportTime = c.clock.Now()
+			member.host.ReportHook()
 		}
 	}
 	claimID := cmp.Or(request.RequestId, c.newID())
@@ -58,16 +59,12 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 		return response, nil
 	}
 	for _, member := range w.patch.phases[hostSafe].Values() {
-		if member.host.isHostless {
-			c.refreshHostless(member.host)
-		}
-		if h := member.host; w.isRunning() && len(response.Names) < int(request.MaxCount) && c.findUnsafeCause(h) == nil {
-			// A reboot before the hook does not count.
-			c.releaseMachine(h)
-			h.Maintenance.HookClaimId, h.Maintenance.HookRunner, h.hookReportTime = claimID, truncateReason(request.Runner), c.clock.Now()
+		if h := member.host; w.isRunning() && len(response.Names) < int(request.MaxCount) && h.FindBlocker() == machine.None {
+			member.stored.SafeBootId = h.BootId
+			h.Apply(machine.Claimed{ClaimID: claimID, Runner: truncateReason(request.Runner), UnixNs: c.clock.Now().UnixNano()})
+			h.ReportHook()
 			member.stored.ClaimId, member.timeoutStart = claimID, c.clock.Now()
 			c.setPhase(member, hostPatching)
-			c.updateReleaseMark(h)
 			c.endGroup()
 			response.Names = append(response.Names, member.Name)
 		}
@@ -81,7 +78,7 @@ func (c *Core) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*apiv1.Clai
 // AcknowledgePatch implements the operator API.
 func (c *Core) AcknowledgePatch(request *apiv1.AcknowledgePatchRequest) (*apiv1.AcknowledgePatchResponse, error) {
 	_, err := c.applyOnce(request.RequestId, func() (uint64, error) {
-		hosts, err := c.findMachines(request.Names)
+		hosts, err := unwrapHosts(c.Machines.FindPatchedMachines(request.Names))
 		if err != nil {
 			return 0, err
 		}
@@ -92,9 +89,7 @@ func (c *Core) AcknowledgePatch(request *apiv1.AcknowledgePatchRequest) (*apiv1.
 		}
 		for _, h := range hosts {
 			c.endGroup()
-			c.updatePendingReboot(h, request)
-			c.applyAcknowledgement(h, request.Failure)
-			c.updateReleaseMark(h)
+			c.applyAcknowledgement(h, request)
 		}
 		return 0, nil
 	})
@@ -115,26 +110,30 @@ func (c *Core) findPatchingMember(h *host) *waveHost {
 }
 
 func (c *Core) checkAcknowledgement(h *host, request *apiv1.AcknowledgePatchRequest) error {
-	isPatching := h.hasOpenHook() || h.Maintenance.GetAwaitsAcknowledgement() || c.findPatchingMember(h) != nil ||
-		h.isSecondRebootPending() || h.isRebootOutstanding() && request.Failure != ""
+	permit := h.GetPermit()
+	isPatching := permit.MayBePatching() || c.findPatchingMember(h) != nil || permit.IsSecondReboot || permit.MayHaveOrderedReboot && request.Failure != ""
 	switch {
 	case !isPatching && h.waveHost == nil && h.Maintenance.GetSuspectReason() != "":
 		return newStateError("host %s is a suspect: %s; `host uncordon %[1]s` or another patch returns it to service", h.Name, h.Maintenance.SuspectReason)
 	case !isPatching && h.waveHost != nil && (request.Id == 0 || request.Id == h.WaveId):
 		return newStateError("host %s has not been reported safe to reboot", h.Name)
-	case !isPatching || request.Id != 0 && request.Id != h.Maintenance.WaveId:
+	case !isPatching || request.Id != 0 && request.Id != h.Maintenance.GetWaveId():
 		return newStateError("host %s is not, or no longer, in the wave", h.Name)
-	case request.ClaimId != 0 && request.ClaimId != h.Maintenance.HookClaimId:
+	case request.ClaimId != 0 && request.ClaimId != permit.HookClaimID:
 		return newStateError("claim %s of host %s has already ended", formatID(request.ClaimId), h.Name)
-	case request.ClaimId == 0 && c.isHookReported(h):
-		return newStateError("host %s cannot be acknowledged: %s", h.Name, c.describeOpenHook(h))
+	case request.ClaimId == 0 && h.IsHookReported():
+		return newStateError("host %s cannot be acknowledged: %s", h.Name, h.DescribeOpenHook())
 	}
 	return nil
 }
 
-func (c *Core) applyAcknowledgement(h *host, failure string) {
-	maintenance := c.editMaintenance(h)
-	maintenance.HookClaimId, maintenance.HookRunner = 0, ""
+func (c *Core) applyAcknowledgement(h *host, request *apiv1.AcknowledgePatchRequest) {
+	failure, nowUnixNs := request.Failure, c.clock.Now().UnixNano()
+	h.Apply(machine.PatchEnded{
+		BootID: h.BootId, UnixNs: nowUnixNs, IsConnected: h.IsConnected(), HasFailed: failure != "",
+		// An operator who reports the success of an abandoned hook states only that it has ended.
+		MayHaveOrderedReboot: request.MayHaveOrderedReboot || request.ClaimId == 0 && h.IsHookAbandoned() && failure == "",
+	})
 	switch member := c.findPatchingMember(h); {
 	case member == nil || failure != "" && member.Phase == hostFailed:
 	case failure != "":
@@ -142,17 +141,10 @@ func (c *Core) applyAcknowledgement(h *host, failure string) {
 	case member.Phase == hostFailed:
 		member.Reason, member.EndUnixNs, member.timeoutStart = "", 0, c.clock.Now()
 		c.startHealthCheck(member)
+		h.Apply(machine.Rejoined{BootID: h.BootId, UnixNs: nowUnixNs})
 		c.setWave(h, member.wave)
 		c.updateRollout()
 	case member.Phase != hostChecking:
 		c.startHealthCheck(member)
-	}
-	// This follows failWaveHost, which sets it.
-	maintenance.AwaitsAcknowledgement = false
-	for _, successor := range c.listSuccessors(h) {
-		// A later wave may have released the successor for another patch.
-		if successor.Maintenance.WaveId == maintenance.WaveId {
-			c.editMaintenance(successor).AwaitsAcknowledgement = false
-		}
 	}
 }

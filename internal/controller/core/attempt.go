@@ -94,7 +94,7 @@ func (c *Core) openAttempt(v *vm, a *attempt) {
 func (c *Core) startAttempt(v *vm, destination *host, migration *apiv1.Migration) {
 	permit, _ := v.grants.AuthorizeMigration() // The caller has waited for it, and IssueGrant accepts no other.
 	c.ensureVariablesDisk(v)
-	holder := v.grants.IssueGrant(permit, destination.Host, c.newID())
+	holder := v.grants.IssueGrant(permit, destination.GetRecord(), c.newID())
 	migration.Id, migration.Destination, migration.GrantNumber = holder.AttemptId, holder.Host, holder.GrantNumber
 	c.createAttempt(v, migration).edit().DestinationBootId = holder.BootId
 }
@@ -214,8 +214,8 @@ func (c *Core) advanceAttempt(v *vm) {
 	}
 	c.scheduleReconcile(v, c.getAttemptDeadline(a))
 	for _, h := range []*host{a.source, a.destination} {
-		if h != nil && !h.isConnected() {
-			c.scheduleReconcile(v, c.getUnreachableTime(h))
+		if h != nil && !h.IsConnected() {
+			c.scheduleReconcile(v, h.GetUnreachableTime())
 		}
 	}
 	previousState, state := a.State, ownership.GetOpenState(v.Vm, a.stored, a.source.getFacts(v), isSourceSettled)
@@ -245,10 +245,10 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	if isReported {
 		k.session, k.sendTime = source.session, c.clock.Now()
 	} else if a.destination == nil {
-		return source.isConnected()
+		return source.IsConnected()
 	}
 	if !k.isSent() {
-		canStart := !source.isConnected() || hasCopy(report) && report.GrantNumber < a.GrantNumber
+		canStart := !source.IsConnected() || hasCopy(report) && report.GrantNumber < a.GrantNumber
 		if permit, err := v.grants.Authorize(grants.ForGrant); err != nil && !canStart {
 			// Restored records have an attempt that ended long ago. Its end must not wait for a grant.
 			k.session, k.sendTime = source.session, c.clock.Now()
@@ -297,7 +297,7 @@ func (c *Core) requestCancellation(a *attempt) {
 func (c *Core) settleDestination(v *vm, a *attempt) {
 	var destination *record.Host
 	if a.destination != nil {
-		destination = a.destination.Host
+		destination = a.destination.GetRecord()
 	}
 	outcome := ownership.FindOutcome(v.Vm, a.stored, destination)
 	if outcome.NeedsRevocation {

@@ -38,11 +38,11 @@ type attemptLog struct {
 // loadAttempts follows the loading of VMs.
 func (c *Core) loadAttempts(records []record.Record) error {
 	c.attempts = map[uint64]*attempt{}
-	for _, value := range selectRecords[*record.Archive](records) {
+	for _, value := range record.Select[*record.Archive](records) {
 		c.archives.Add(value)
 		c.lastSequence = max(c.lastSequence, value.LastSequence)
 	}
-	for _, value := range selectRecords[*record.Attempt](records) {
+	for _, value := range record.Select[*record.Attempt](records) {
 		v := c.vms[value.Migration.VmId]
 		if !isFinal(value.Migration.State) && v == nil {
 			return fmt.Errorf("%w: open attempt %016x names VM %q, which has no record", ErrInconsistent, value.Migration.Id, value.Migration.VmName)

@@ -48,7 +48,7 @@ type call struct {
 	reply               *nodepb.CommandReply
 }
 
-func (k *call) isSent() bool { return k.host.isConnected() && k.session == k.host.session }
+func (k *call) isSent() bool { return k.host.IsConnected() && k.session == k.host.session }
 
 func (k *call) hasSucceeded() bool { return k.reply != nil && k.reply.Error == "" }
 
@@ -77,7 +77,7 @@ func (c *Core) dropUnrequiredCalls(v *vm) {
 
 // sendOnce sends a command that has no reply, unless this session has had it.
 func (c *Core) sendOnce(k *call, build func() *nodepb.HostCommand) {
-	if k.host.isConnected() && !k.isSent() {
+	if k.host.IsConnected() && !k.isSent() {
 		k.session, k.sendTime = k.host.session, c.clock.Now()
 		c.sendToHost(k.host, build())
 	}
@@ -135,7 +135,7 @@ func (c *Core) requireStop(v *vm, h *host, grantNumber uint32, request *record.S
 }
 
 func (c *Core) sendToHost(h *host, hostCommand *nodepb.HostCommand) {
-	if h.isConnected() {
+	if h.IsConnected() {
 		hostCommand.Term = c.config.Term
 		c.writes.SendToHost(h.session, hostCommand)
 	}

@@ -118,7 +118,7 @@ func (c *Core) chooseStartTarget(v *vm, permit grants.Permit) bool {
 		return false
 	}
 	c.ensureVariablesDisk(v)
-	v.edit().Start.Target = v.grants.IssueGrant(permit, target.Host, c.newID())
+	v.edit().Start.Target = v.grants.IssueGrant(permit, target.GetRecord(), c.newID())
 	v.edit().StartGrantNumber = start.Target.GrantNumber
 	if v.Owner != nil && !v.grants.HasOwnerReportedEnd() {
 		v.edit().Start.RequiredHosts = addItem(start.RequiredHosts, v.Owner.Host)
@@ -138,7 +138,7 @@ func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
 		}
 		isCleared = false
 		v.wait = lifecycle.NewWait(lifecycle.WaitForHost, fmt.Sprintf("%s might run the VM and has given no binding answer", name))
-		if !h.isConnected() {
+		if !h.IsConnected() {
 			// h is not bound to the VM, so its return or confirm-down does not queue it.
 			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 		}

@@ -46,7 +46,7 @@ func (c *Core) applyHelloVMMs(h *host, hello *nodepb.HostHello) {
 }
 
 func (c *Core) watchQEMUSupport(h *host) {
-	if c.hasQEMUVMs && h.canReportQEMU && h.isConnected() {
+	if c.hasQEMUVMs && h.canReportQEMU && h.IsConnected() {
 		c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_WatchQemuSupport{WatchQemuSupport: &nodepb.WatchQemuSupport{}}})
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/controllers"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/networks"
 	"drainless/internal/controller/core/timers"
@@ -34,9 +35,6 @@ import (
 )
 
 const (
-	// unreachableDelay is how long a host may be disconnected before its attempts
-	// free their slots. It covers an agent restart and a failover.
-	unreachableDelay = 3 * time.Second
 	// warmupTimeout bounds how long a new leader waits for the nodes to report
 	// before it places anything.
 	warmupTimeout = 4 * time.Second
@@ -106,6 +104,10 @@ type Config struct {
 
 // Core is the state of one leader's term. It is not safe for concurrent use.
 type Core struct {
+	// Controllers and Machines take the inputs that concern only them.
+	Controllers *controllers.Set
+	Machines    *machine.Registry
+
 	config Config
 
 	clock  *timers.Clock
@@ -119,11 +121,8 @@ type Core struct {
 	surveyLimit
 	featureState
 	restoreState
-	controllerState
 	// processRefusals has the nodes of which a second process has been refused lately.
 	processRefusals map[pki.Identity]processRefusal
-
-	revocations *machine.Revocations
 
 	hosts map[string]*host
 	// hostsByName lacks the removed hosts.
@@ -150,9 +149,9 @@ type Core struct {
 
 // counts are kept current so that the cluster's status needs no scan.
 type counts struct {
-	connectedHosts, cordonedHosts, confirmedDownHosts int
-	occupiedSlots                                     int
-	vmsByState                                        [apiv1.VmState_VM_STATE_UNREACHABLE + 1]int
+	connectedHosts int
+	occupiedSlots  int
+	vmsByState     [apiv1.VmState_VM_STATE_UNREACHABLE + 1]int
 }
 
 // Settle reconciles everything that the inputs since the last call have changed.
@@ -161,7 +160,7 @@ func (c *Core) Settle() {
 	c.enableSupportedFeatures()
 	for {
 		c.endGroup()
-		if !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.grants.ReconcileNext() &&
+		if !c.Machines.ReconcileNext() && !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.grants.ReconcileNext() &&
 			!c.hostQueue.RunNext(c.reconcileHost) && !c.waveQueue.RunNext(c.reconcileWave) {
 			return
 		}
@@ -179,7 +178,7 @@ func (c *Core) StartWarmup() {
 		}
 	}
 	c.clock.Schedule(deadline, func() {
-		if c.isWarm || c.healthyControllers.Len() >= c.controllers.Len() {
+		if c.isWarm || c.Controllers.AreAllHealthy() {
 			finish()
 			return
 		}
@@ -193,7 +192,7 @@ func (c *Core) updateWarmup() {
 	if c.isWarm {
 		return
 	}
-	expectedHosts := len(c.hosts) - c.counts.confirmedDownHosts
+	expectedHosts := len(c.hosts) - c.Machines.GetCounts().ConfirmedDown
 	if c.counts.connectedHosts >= min(max(expectedHosts, 1), sufficientHostCount) {
 		c.enableScheduling()
 	} else if 2*c.counts.connectedHosts > expectedHosts && !c.hasHostMajority {
@@ -228,14 +227,3 @@ func (c *Core) enableScheduling() {
 
 // newID returns a random id that is not zero.
 func (c *Core) newID() uint64 { return max(c.config.Random.Uint64(), 1) }
-
-// updateFlag sets a flag and keeps the count of such flags current.
-func updateFlag(flag *bool, value bool, count *int) {
-	switch {
-	case value && !*flag:
-		*count++
-	case !value && *flag:
-		*count--
-	}
-	*flag = value
-}

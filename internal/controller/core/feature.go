@@ -6,10 +6,8 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/pki"
@@ -24,25 +22,18 @@ type featureState struct {
 	// featureBlockers has, by the name of a feature that is off, one node that lacked it.
 	// The fleet is scanned again only once that node no longer does.
 	featureBlockers map[string]pki.Identity
-	controllerLinks map[string]controllerLink
 	// refusals has the cause for each node whose latest Hello was refused in this term.
 	refusals map[string]string
 	// guardedMembers have the unsaved changes of guardEndedMember.
 	guardedMembers []*waveHost
 }
 
-type controllerLink struct {
-	// openCount can exceed 1 while an abandoned link has not ended yet.
-	openCount      int
-	disconnectTime time.Time
-}
-
 func newFeatureState(records []record.Record) featureState {
 	state := featureState{
 		enabledFeatures: map[string]bool{}, featureBlockers: map[string]pki.Identity{},
-		controllerLinks: map[string]controllerLink{}, refusals: map[string]string{},
+		refusals: map[string]string{},
 	}
-	for _, value := range selectRecords[*record.Feature](records) {
+	for _, value := range record.Select[*record.Feature](records) {
 		state.enabledFeatures[value.Name] = true
 	}
 	return state
@@ -64,10 +55,9 @@ func (c *Core) isFeatureBlockedBy(f feature.Feature, node pki.Identity) bool {
 		// A removed node counts for as long as it serves replicas.
 		return s != nil && !slices.Contains(s.Features, f.Name) && s.IsInService()
 	default:
-		known, _ := c.controllers.Get(node.Name)
-		link := c.controllerLinks[node.Name]
-		isDead := link.openCount == 0 && c.clock.Now().Sub(cmp.Or(link.disconnectTime, c.startTime)) > max(c.config.StoreDeadAfter, warmupTimeout)
-		return known != nil && !slices.Contains(known.Features, f.Name) && !isDead
+		known := c.Controllers.Get(node.Name)
+		return known != nil && !slices.Contains(known.Features, f.Name) &&
+			(known.IsLinked() || c.clock.Now().Sub(cmp.Or(known.GetDisconnectTime(), c.startTime)) <= max(c.config.StoreDeadAfter, warmupTimeout))
 	}
 }
 
@@ -79,7 +69,7 @@ func (c *Core) findFeatureBlockers(f feature.Feature) iter.Seq[pki.Identity] {
 				return c.isFeatureBlockedBy(f, node) && !yield(node)
 			})
 		}
-		_ = scan(pki.RoleController, c.controllers.Keys) && scan(pki.RoleStore, c.storage.GetStores().Keys) && scan(pki.RoleHost, c.hostsByName.Keys)
+		_ = scan(pki.RoleController, c.Controllers.ListNames) && scan(pki.RoleStore, c.storage.GetStores().Keys) && scan(pki.RoleHost, c.hostsByName.Keys)
 	}
 }
 
@@ -94,7 +84,8 @@ nextFeature:
 			c.featureBlockers[f.Name] = blocker
 			continue nextFeature
 		}
-		if f.Name == feature.SafetyRecords.Name {
+		if f.Name == feature.SafetyRecords.Name || f.Name == feature.Records4.Name {
+			c.Machines.SaveUpgradedHosts()
 			c.saveGuardedMembers()
 		}
 		c.enabledFeatures[f.Name] = true
@@ -104,7 +95,7 @@ nextFeature:
 }
 
 // AdmitFeatures returns the cause for which node must be refused, given the features that
-// it reports, or nil. It precedes ConnectHost, ConnectStore and RegisterController.
+// it reports, or nil. It precedes ConnectHost, ConnectStore and Controllers.Register.
 func (c *Core) AdmitFeatures(node pki.Identity, features []string) error {
 	delete(c.refusals, node.Name)
 	err := feature.CheckVersion(node, features)
@@ -117,19 +108,6 @@ func (c *Core) AdmitFeatures(node pki.Identity, features []string) error {
 		c.refusals[node.Name] = err.Error()
 	}
 	return err
-}
-
-// ConnectController records the start of a link from a controller that RegisterController has named.
-func (c *Core) ConnectController(name string, features []string) {
-	c.controllerLinks[name] = controllerLink{openCount: c.controllerLinks[name].openCount + 1}
-	if known, _ := c.controllers.Get(name); !slices.Equal(known.Features, features) {
-		writes.Edit(c.writes, known).Features = features
-	}
-}
-
-// DisconnectController records the end of a link that ConnectController has started.
-func (c *Core) DisconnectController(name string) {
-	c.controllerLinks[name] = controllerLink{openCount: c.controllerLinks[name].openCount - 1, disconnectTime: c.clock.Now()}
 }
 
 func (c *Core) describeFeatures(result *apiv1.ClusterStatus) {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"drainless/internal/controller/core/grants"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
@@ -21,12 +22,12 @@ func (e grantsEnvironment) HasSynced() bool { return e.c.isWarm }
 func (e grantsEnvironment) AreRecordsWitnessed() bool { return e.c.isFeatureEnabled(feature.Records4) }
 
 func (e grantsEnvironment) AreAllVMsKnown() bool {
-	return e.c.counts.connectedHosts+e.c.counts.confirmedDownHosts >= len(e.c.hosts) && len(e.c.unknownVMs) == 0
+	return e.c.counts.connectedHosts+e.c.Machines.GetCounts().ConfirmedDown >= len(e.c.hosts) && len(e.c.unknownVMs) == 0
 }
 
 func (e grantsEnvironment) FindUnreportedHost(firstName string) (name string) {
 	e.c.hostsByName.Ascend(firstName, func(_ string, h *host) bool {
-		if h.connectTime.IsZero() && !h.IsConfirmedDown {
+		if h.GetConnectTime().IsZero() && !h.IsConfirmedDown {
 			name = h.Name
 		}
 		return name == ""
@@ -39,7 +40,7 @@ func (e grantsEnvironment) GetHolder(hostName string) (holder grants.Holder) {
 	if h == nil {
 		return holder
 	}
-	holder.HasAnswered, holder.Reports = h.isConnected() || h.IsConfirmedDown, h.reports
+	holder.HasAnswered, holder.Reports = h.IsConnected() || h.IsConfirmedDown, h.reports
 	for vmID, report := range h.reports {
 		if placeholder := e.c.unknownVMs[vmID]; placeholder != nil && !placeholder.hasShownGrant && hasCopy(report) {
 			holder.HasUnidentifiedVM = true
@@ -62,7 +63,7 @@ func (e grantsEnvironment) FindUnrecordedVM(diskID uint64, minNumber uint32) (ho
 }
 
 func (grantsEnvironment) DescribeHostRemedy(hostName string) string {
-	return describeReturnOrConfirmation(hostName)
+	return machine.DescribeRemedy(hostName)
 }
 
 func (e grantsEnvironment) ApplyHolder(grant vdisk.Grant, isUnrecorded bool) {

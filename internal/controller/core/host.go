@@ -6,9 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/machine"
@@ -22,29 +19,16 @@ import (
 const maxReasonBytes = 512
 
 type host struct {
-	*record.Host
+	*machine.Host
 	workqueue.Entry
 
 	// session is zero while the host is disconnected.
 	session    Session
 	controller string
-	// disconnectTime is zero if the host has not connected in this term.
-	disconnectTime time.Time
-	connectTime    time.Time
-	// isConfirmedInTerm is set if IsConfirmedDown is certainly later than every grant of an earlier leader.
-	isConfirmedInTerm bool
-	// hasRefusedGuests is set if the last process that AdmitHost has refused runs a VM.
-	hasRefusedGuests bool
-	// isCountedAsCordoned is set if counts.cordonedHosts includes it.
-	isCountedAsCordoned bool
 	// reports is keyed by VM id, and is empty while the host is disconnected.
 	reports map[uint64]*nodepb.CopyReport
 	// calls is keyed by command id.
 	calls map[uint64]*call
-	// releaseMark is the latest that this session has sent or reported. It is nil if the host is disconnected or stores none.
-	releaseMark *nodepb.ReleaseMark
-	// isReleaseMarkPending is set until the host has reported releaseMark.
-	isReleaseMarkPending bool
 
 	// vms are those for which it is the owner, a start's target or a side of an open attempt.
 	vms []*vm
@@ -53,98 +37,28 @@ type host struct {
 	hostSchedule
 }
 
-func (h *host) isConnected() bool { return h.session != 0 }
-
-func (c *counts) updateCordoned(h *host) {
-	updateFlag(&h.isCountedAsCordoned, machine.IsOutOfService(h.Host) && !h.IsRemoved && !h.isHostless, &c.cordonedHosts)
-}
-
-func (h *host) hasLostBoot(bootID uint64) bool { return ownership.HasLostBoot(h.Host, bootID) }
-
-func (c *Core) isUnreachable(h *host) bool {
-	return !h.isConnected() && !c.clock.Now().Before(c.getUnreachableTime(h))
-}
-
-// getUnreachableTime returns when a disconnected host starts to count as unreachable.
-func (c *Core) getUnreachableTime(h *host) time.Time {
-	return cmp.Or(h.disconnectTime, c.startTime).Add(unreachableDelay)
-}
+func (h *host) hasLostBoot(bootID uint64) bool { return ownership.HasLostBoot(h.GetRecord(), bootID) }
 
 // NoteDeferredHellos reports that a gateway has connected nodes of which the leader does not know yet.
 func (c *Core) NoteDeferredHellos() { c.storage.NoteDeferredHellos() }
 
-func (c *Core) addHost(value *record.Host) *host {
-	if value.IsConfirmationRestored {
-		record.MarkRestored(value)
-	}
-	h := &host{Host: value}
-	c.hosts[h.Name] = h
-	if !h.IsRemoved {
-		c.hostsByName.Load(h.Name, h)
-	} else if h.awaitsAcknowledgement() {
-		c.indexMachine(h) // For findPatchedPredecessor.
-	}
-	c.counts.updateCordoned(h)
-	if h.IsConfirmedDown {
-		c.counts.confirmedDownHosts++
-	}
-	if w := c.getWave(h.WaveId); w != nil {
-		w.hosts.Load(h.Name, h)
-		c.hostQueue.Push(h)
-	}
-	return h
-}
-
 // getOrAddHost also serves names that only the replicas or another host know,
 // so that an operator can confirm such a host down.
-func (c *Core) getOrAddHost(name string) *host {
-	h := c.hosts[name]
-	if h == nil {
-		h = c.addHost(&record.Host{Name: name})
-		c.save(h.Host)
-	}
-	return h
-}
+func (c *Core) getOrAddHost(name string) *host { return unwrapHost(c.Machines.GetOrAddHost(name)) }
 
 // ConnectHost starts a session, which replaces any earlier one of the host.
 // controller names the gateway that holds the stream.
 func (c *Core) ConnectHost(name, controller string, session Session, hello *nodepb.HostHello) {
 	c.DisconnectHost(name)
 	h := c.getOrAddHost(name)
-	updated := &record.Host{
-		Name: name, BootId: hello.BootId, HandoffAddress: hello.HandoffAddress, Origin: hello.Origin, Networks: hello.Networks,
-		CertificateSerialNumber: h.CertificateSerialNumber, CertificateNotBeforeUnix: h.CertificateNotBeforeUnix,
-		IsCordoned: h.IsCordoned, WaveId: h.WaveId, Rollout: h.Rollout, Maintenance: h.Maintenance, Features: hello.Features,
-		KernelVersion: truncateReason(hello.KernelVersion), AgentVersion: truncateReason(hello.AgentVersion),
-		HasOperatorCordon: h.HasOperatorCordon, HasFormerAddress: h.HasFormerAddress || h.HandoffAddress != "" && h.HandoffAddress != hello.HandoffAddress,
-		ReleaseMarkSequence: h.ReleaseMarkSequence,
-	}
-	machine.ApplyDeclaration(updated, h.Host, hello)
-	// Release 1396873 cleared the cordon of a host that it removed.
-	if h.IsRemoved && (h.IsCordoned || c.describeMaintenance(h) != "") {
-		updated.IsCordoned = true
-	}
-	if h.isJoining(hello) {
-		if former := c.findPatchedPredecessor(h, hello); former != nil {
-			updated.IsCordoned = true
-			updated.Maintenance = c.inheritMaintenance(h, former, hello)
-		}
-	}
-	if !proto.Equal(h.Host, updated) {
-		updateFlag(&h.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
-		h.Host = updated
-		c.save(h.Host)
-	}
-	h.session, h.controller, h.connectTime = session, controller, c.clock.Now()
+	h.session, h.controller = session, controller
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
-	c.noteBoot(h, time.Duration(hello.UptimeNs))
+	h.Connect(hello)
 	c.counts.connectedHosts++
 	c.applyNetworkStatuses(h, hello.NetworkStatuses)
 	c.applyHelloVMMs(h, hello)
-	c.counts.updateCordoned(h)
 	c.hostsByName.Set(name, h)
-	c.applyReleaseMark(h, hello.ReleaseMark)
-	c.noteNodeTerm(name, func() record.Record { return h.Host }, hello.HighestTerm)
+	c.noteNodeTerm(name, func() record.Record { return h.GetRecord() }, hello.HighestTerm)
 	c.grants.AdvanceUnreportedHost()
 	for _, report := range hello.Copies {
 		c.applyCopyReport(h, report)
@@ -162,7 +76,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 // DisconnectHost ends the host's session. It says nothing about the host's VMs.
 func (c *Core) DisconnectHost(name string) {
 	h := c.hosts[name]
-	if h == nil || !h.isConnected() {
+	if h == nil || !h.IsConnected() {
 		return
 	}
 	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
@@ -175,8 +89,7 @@ func (c *Core) DisconnectHost(name string) {
 		c.vmQueue.Push(h.calls[commandID].vm)
 	}
 	h.session, h.controller, h.reports, h.calls = 0, "", nil, nil
-	h.releaseMark, h.isReleaseMarkPending = nil, false
-	h.disconnectTime = c.clock.Now()
+	h.Disconnect()
 	c.watchReachability(h)
 	c.counts.connectedHosts--
 	c.networks.RemoveHost(name)
@@ -210,9 +123,6 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 		c.applyQEMUSupport(h, body.QemuSupport)
 	case *nodepb.HostMessage_Result:
 		c.applyResult(h, body.Result)
-	case *nodepb.HostMessage_ReleaseMark:
-		c.applyReleaseMark(h, body.ReleaseMark)
-		c.hostQueue.Push(h)
 	case *nodepb.HostMessage_Reply:
 		if answered := h.calls[body.Reply.CommandId]; answered != nil {
 			delete(h.calls, body.Reply.CommandId)
@@ -294,4 +204,12 @@ func addItem[T comparable](items []T, item T) []T {
 		return items
 	}
 	return append(items, item)
+}
+
+func (c *Core) queueCordonedHosts() {
+	for _, h := range c.hostsByName.Values() {
+		if h.IsCordoned {
+			c.hostQueue.Push(h)
+		}
+	}
 }

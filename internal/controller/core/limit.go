@@ -86,7 +86,7 @@ func (c *Core) releaseGroup(g *group) {
 // isAboutToMove reports whether the VM is moving, or waits only for attempts that are.
 func (v *vm) isAboutToMove() bool {
 	if v.attempt != nil {
-		return v.attempt.slot != slotNone || v.attempt.wave == nil && v.attempt.State == migrationInProgress && v.attempt.source.isConnected()
+		return v.attempt.slot != slotNone || v.attempt.wave == nil && v.attempt.State == migrationInProgress && v.attempt.source.IsConnected()
 	}
 	if v.isLimited && v.group != nil && slices.Contains(v.group.limitedVMs, v) {
 		return slices.ContainsFunc(v.group.disruptedVMs, func(peer *vm) bool { return peer.attempt != nil && peer.isAboutToMove() })

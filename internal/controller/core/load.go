@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/placement"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/writes"
@@ -30,7 +29,7 @@ var ErrInconsistent = errors.New("the records in etcd contradict each other")
 // New returns the core of a term that starts at now. It takes ownership of
 // records, which are in key order. Every node starts as disconnected.
 func New(config Config, records []record.Record, now time.Time) (*Core, error) {
-	vmRecords, diskRecords := selectRecords[*record.Vm](records), selectRecords[*record.Disk](records)
+	vmRecords, diskRecords := record.Select[*record.Vm](records), record.Select[*record.Disk](records)
 	c := &Core{
 		config:          config,
 		clock:           timers.NewClock(now),
@@ -43,24 +42,21 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		hosts:           map[string]*host{},
 		vms:             make(map[uint64]*vm, len(vmRecords)),
 		unknownVMs:      map[uint64]*vm{},
-		requests:        newBoundedSet(selectRecords[*record.Request](records), maxRequestCount),
-		tombstones:      newBoundedSet(selectRecords[*record.Tombstone](records), maxTombstoneCount),
+		requests:        newBoundedSet(record.Select[*record.Request](records), maxRequestCount),
+		tombstones:      newBoundedSet(record.Select[*record.Tombstone](records), maxTombstoneCount),
 		// A reply to a command of an earlier term must match no call of this one.
 		lastCommandID: config.Random.Uint64() >> 1,
 	}
 	c.fleet = placement.NewFleet(c.getRestrictions)
-	c.loadControllers(records)
-	c.revocations = machine.LoadRevocations(c.writes, selectRecords[*record.Revocation](records))
-	for _, value := range selectRecords[*record.Wave](records) {
+	c.loadStores(records)
+	c.loadMachines(records)
+	c.grants = newGrantManager(c)
+	for _, value := range record.Select[*record.Wave](records) {
 		c.addWave(value)
-	}
-	for _, value := range selectRecords[*record.Host](records) {
-		c.addHost(value)
 	}
 	if err := c.loadWaveHosts(records); err != nil {
 		return nil, err
 	}
-	c.loadStores(records)
 	if err := c.loadDisksAndVMs(diskRecords, vmRecords); err != nil {
 		return nil, err
 	}
@@ -106,21 +102,11 @@ func (c *Core) Start(now time.Time) {
 	c.startTime = now
 	c.watchReachability(c.hostsByName.Values()...)
 	c.grants.Start()
-	c.indexHostless()
+	c.Machines.Start()
 	for _, a := range c.residentAttempts.Values() {
 		c.watchDiskImpact(a)
 	}
 	c.StartWarmup()
-}
-
-func selectRecords[T record.Record](records []record.Record) []T {
-	var selected []T
-	for _, value := range records {
-		if value, ok := value.(T); ok {
-			selected = append(selected, value)
-		}
-	}
-	return selected
 }
 
 func newOrderedSet[T any](less func(a, b T) bool) *btree.BTreeG[T] {

@@ -21,8 +21,8 @@ func TestMigrationWritesTwiceAndRaisesTheGrant(t *testing.T) {
 	before := c.WriteCount
 	drain := c.WaitForDrain(c.DrainHosts(1, "host-0"))
 	require.EqualValues(t, 1, drain.CompletedCount)
-	// The drain: host, wave and request, then host and wave, then wave. The attempt: VM and attempt, twice, and the wave's count.
-	require.Equal(t, 6+5, c.WriteCount-before)
+	// The drain: host, wave and request, then permit, host and wave, then wave. The attempt: VM and attempt, twice, and the wave's count.
+	require.Equal(t, 7+5, c.WriteCount-before)
 
 	migration := c.GetLastMigration()
 	require.Equal(t, coretest.MigrationCompleted, migration.State)

@@ -19,7 +19,7 @@ func hasRightToRun(report *nodepb.CopyReport) bool { return ownership.HasRightTo
 
 // getFacts returns what package ownership needs to know about h for v.
 func (h *host) getFacts(v *vm) ownership.Host {
-	return ownership.Host{Host: h.Host, IsConnected: h.isConnected(), Report: h.reports[v.Spec.Id]}
+	return ownership.Host{Host: h.GetRecord(), IsConnected: h.IsConnected(), Report: h.reports[v.Spec.Id]}
 }
 
 // reconcileOwnership applies ownership.Decide to the VM's record and to its copies.
@@ -99,7 +99,7 @@ func (c *Core) getOwnerReport(v *vm) *nodepb.CopyReport {
 func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 	v.grants.ApplyReportedNumber(report.GrantNumber)
 	delete(v.claims, h)
-	v.Owner = ownership.Host{Host: h.Host, Report: report}.GetHolder()
+	v.Owner = ownership.Host{Host: h.GetRecord(), Report: report}.GetHolder()
 	v.IsActive, v.IsLost, v.Reason = true, false, ""
 	v.FailedAttemptCount, v.FailedDestinations, v.retryTime = 0, nil, time.Time{}
 	switch a := v.attempt; {

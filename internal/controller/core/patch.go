@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/record"
 )
 
@@ -124,9 +125,8 @@ func (m *waveHost) addToIndexes() {
 		patch.noVMCount++
 	}
 	if m.Phase < hostDone {
-		if m.host.waveHost = m; m.host.isHostless {
-			m.host.hostlessRecord = m.stored
-		}
+		m.host.waveHost = m
+		m.host.JoinWave(m.stored)
 	}
 	if m.Phase == hostDraining {
 		patch.lastRank++
@@ -182,29 +182,24 @@ func (c *Core) setPhase(member *waveHost, phase apiv1.WaveHostPhase) {
 // endWaveHost gives a host a final phase and removes it from the wave. A host that is done can still fail.
 func (c *Core) endWaveHost(member *waveHost, phase apiv1.WaveHostPhase, reason string) {
 	isInWave := member.Phase < hostDone
-	// After a forced uncordon, the host has no releasing member.
-	if h := member.host; member.awaitsPatch() && !member.wave.patch.SkipsReboot && c.getReleasingMember(h) == member {
-		c.editMaintenance(h).AwaitsAcknowledgement = true
-	}
 	member.Reason, member.EndUnixNs = truncateReason(reason), c.clock.Now().UnixNano()
 	c.setPhase(member, phase)
 	if isInWave {
+		member.host.Apply(machine.LeftWave{})
 		c.setWave(member.host, nil)
 	}
 }
 
 func (c *Core) returnToService(member *waveHost) {
 	h := member.host
-	maintenance := &record.HostMaintenance{WaveId: member.wave.Id}
-	if member.staysCordoned() && h.BootId != 0 && h.BootId == h.Maintenance.GetReleasedBootId() {
-		// An operator's drain may have reported this boot safe.
-		maintenance.ReleasedBootId, maintenance.ReleaseUnixNs = h.BootId, h.Maintenance.ReleaseUnixNs
-	}
-	h.Rollout, h.Maintenance, h.destinationFailures = member.wave.patch.Rollout, maintenance, destinationFailures{}
+	h.Apply(machine.Returned{StaysCordoned: member.staysCordoned()})
+	maintenance := h.EditMaintenance()
+	maintenance.WaveId, maintenance.IsProven, maintenance.SuspectReason = member.wave.Id, false, ""
+	h.Edit().Rollout, h.destinationFailures = member.wave.patch.Rollout, destinationFailures{}
 	member.stored.HasReceivedVm, member.timeoutStart, member.proofStart = false, c.clock.Now(), time.Time{}
 	member.stored.FailedArrivalCount, member.stored.FailedArrivalReason = 0, ""
 	c.endWaveHost(member, hostDone, "")
-	c.setCordoned(h, member.staysCordoned())
+	h.SetCordoned(member.staysCordoned())
 }
 
 // skipWaveHost does nothing unless the host remains in a wave with a policy.
@@ -266,18 +261,6 @@ func (c *Core) setWaveState(w *wave, state apiv1.WaveState, reason string) {
 	c.config.Sink.Notify(Topic{waveID: w.Id})
 }
 
-// noteHostSafe is called whenever a host of the wave is found safe to reboot.
-func (c *Core) noteHostSafe(member *waveHost) {
-	if member.Phase != hostDraining || member.wave.stored.State == waveAborted || !c.requireReleaseMark(member) {
-		return
-	}
-	member.SafeUnixNs, member.timeoutStart = c.clock.Now().UnixNano(), c.clock.Now()
-	member.wave.EmptiedHostCount++
-	c.save(member.wave.stored)
-	c.releaseMachine(member.host)
-	c.setPhase(member, hostSafe)
-}
-
 func (c *Core) reconcilePatch(w *wave) {
 	patch := w.patch
 	if w.hosts.Len() == 0 {
@@ -301,12 +284,6 @@ func (c *Core) reconcilePatch(w *wave) {
 
 // checkWave applies everything that depends on time.
 func (c *Core) checkWave(w *wave) {
-	w.patch.members.Scan(func(_ string, member *waveHost) bool {
-		if member.host.isHostless {
-			c.refreshHostless(member.host)
-		}
-		return member.host.isHostless
-	})
 	c.checkPatchedHosts(w)
 	for phase := hostDraining; phase <= hostChecking; phase++ {
 		for _, member := range w.patch.phases[phase].Values() {
@@ -330,8 +307,8 @@ func (c *Core) releaseHosts(w *wave) {
 		switch member := h.waveHost; {
 		case member.Phase > hostDraining:
 			reason += " after the host was reported safe, so it stays cordoned"
-		case member.Phase == hostDraining && !member.staysCordoned() && member.stored.SafeBootId == 0 && c.describeMaintenance(h) == "":
-			c.setCordoned(h, false)
+		case member.Phase == hostDraining && !member.staysCordoned() && member.stored.SafeBootId == 0 && h.Maintenance.GetSuspectReason() == "" && !h.GetPermit().IsOpen():
+			h.SetCordoned(false)
 		}
 		c.skipWaveHost(h, reason)
 		c.endGroup()
@@ -378,7 +355,7 @@ func (c *Core) admitHost(member *waveHost) {
 	c.recordPreviousNetworks(member)
 	member.DrainUnixNs, member.timeoutStart = c.clock.Now().UnixNano(), c.clock.Now()
 	c.setPhase(member, hostDraining)
-	c.setCordoned(h, true)
+	h.SetCordoned(true)
 	c.queueHostAndVMs(h)
 	c.endGroup()
 }
@@ -393,7 +370,7 @@ func (c *Core) checkWaveHost(member *waveHost) {
 		c.checkDrainProgress(member)
 		return
 	}
-	if member.Phase == hostSafe && !patch.NeedsAcknowledgement && !h.isRebootPending() {
+	if member.Phase == hostSafe && !patch.NeedsAcknowledgement && !h.GetPermit().IsRebootPending {
 		c.startHealthCheck(member)
 	}
 	if member.Phase == hostChecking {
@@ -413,8 +390,8 @@ func (c *Core) startHealthCheck(member *waveHost) {
 func (c *Core) checkDrainProgress(member *waveHost) {
 	h, patch := member.host, member.wave.patch
 	// An empty host may be waiting for the store node or the controller of a host that is being patched.
-	awaitsOtherHost := c.findGuestCause(h) == nil &&
-		(patch.countOutOfService() > patch.phases[hostDraining].Len() || patch.silentHost != nil || len(patch.gatingHosts) > 0 || c.isHookReported(h))
+	awaitsOtherHost := !h.HasGuests() &&
+		(patch.countOutOfService() > patch.phases[hostDraining].Len() || patch.silentHost != nil || len(patch.gatingHosts) > 0 || h.IsHookReported())
 	switch stallTimeout := time.Duration(patch.StallTimeoutNs); {
 	case awaitsOtherHost || slices.ContainsFunc(h.vms, (*vm).isAboutToMove):
 		member.timeoutStart = c.clock.Now()
@@ -437,18 +414,15 @@ func (c *Core) explainWaveHost(member *waveHost) string {
 		return fmt.Sprintf("VM %s has nowhere to go: %s", blocker.VmName, blocker.Reason)
 	case !isOutOfService(member.Phase):
 		return member.Reason
-	case member.Phase == hostSafe && !h.isConnected():
+	case member.Phase == hostSafe && !h.IsConnected():
 		return "waiting for the host to reconnect"
 	case member.Phase == hostDraining || c.isSafetyWithdrawn(member):
-		if describe := c.findUnsafeCause(h); describe != nil {
-			return describe()
-		}
-		return ""
-	case h.Maintenance.GetHookRunner() != "":
-		return "waiting for the acknowledgement of its patch: " + c.describeOpenHook(h)
+		return h.DescribeBlocker(h.FindBlocker())
+	case h.GetPermit().HookRunner != "":
+		return "waiting for the acknowledgement of its patch: " + h.DescribeOpenHook()
 	case member.Phase != hostChecking && member.wave.patch.NeedsAcknowledgement:
 		return "waiting for the acknowledgement of its patch"
-	case member.probe.isShutdownScheduled && member.probe.session == h.session:
+	case member.probe.isShutdownScheduled && member.probe.connectionCount == h.GetConnectionCount():
 		return "waiting for the shutdown that is scheduled on the host"
 	case member.probe.hasPassed && c.findHealthCause(member) == "":
 		return "waiting for another patched host to run a migrated VM for the health period"
@@ -459,5 +433,15 @@ func (c *Core) explainWaveHost(member *waveHost) string {
 // isSafetyWithdrawn reports whether a host in hostSafe must not be patched after all, as when its wave
 // has halted, a store node elsewhere has failed, or it is disconnected and may have a copy that restored records lack.
 func (c *Core) isSafetyWithdrawn(member *waveHost) bool {
-	return member.Phase == hostSafe && c.findUnsafeCause(member.host) != nil
+	return member.Phase == hostSafe && member.host.FindBlocker() != machine.None
+}
+
+// getReleasingMember returns the host's entry in the last wave that reported it safe, or nil.
+func (c *Core) getReleasingMember(h *host) *waveHost {
+	w := c.getWave(h.Maintenance.GetWaveId())
+	if w == nil || w.patch == nil {
+		return nil
+	}
+	member, _ := w.patch.members.Get(h.Name)
+	return member
 }

@@ -30,7 +30,7 @@ func (c *Core) updatePlacement(h *host) {
 	wasAvailable, previousOffer := h.load.IsAvailable(), h.load.Offer
 	c.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
-		IsConnected: h.isConnected(), IsCordoned: machine.IsOutOfService(h.Host), Tier: c.getTier(h), Offer: c.buildOffer(h),
+		IsConnected: h.IsConnected(), IsCordoned: h.IsOutOfService(), Tier: c.getTier(h), Offer: c.buildOffer(h),
 	})
 	if h.load.IsAvailable() && (!wasAvailable || h.load.Offer != previousOffer) {
 		c.requeueUnplacedVMs()
@@ -98,7 +98,7 @@ func (c *Core) getRestrictions(placed *placement.VM) placement.Restrictions {
 func (c *Core) chooseHost(v *vm, requestedName string, avoidedNames []string) (*host, error) {
 	if requestedName != "" {
 		h := c.getOrAddHost(requestedName)
-		if !h.isConnected() {
+		if !h.IsConnected() {
 			return nil, fmt.Errorf("host %s is disconnected", h.Name)
 		}
 		return h, c.checkHostCapacity(h, v)

@@ -9,7 +9,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
-	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/placement"
 )
 
@@ -41,7 +40,7 @@ func (c *Core) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error)
 		}
 		blockers := c.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
 		if plan.Blockers = append(plan.Blockers, blockers...); len(blockers) == 0 {
-			candidates = append(candidates, &admission.Candidate{Host: &h.load, StaysCordoned: machine.IsOutOfService(h.Host)})
+			candidates = append(candidates, &admission.Candidate{Host: &h.load, StaysCordoned: h.IsOutOfService()})
 		}
 	}
 	batches, blocked := admission.Plan(c.fleet, candidates, getAdmissionLimits(policy), int(policy.FirstStageHostCount), c.countRolloutProofs(policy.Rollout, hosts))
@@ -90,12 +89,10 @@ func (c *Core) listPlanBlockers(h *host, maxPause time.Duration) (blockers []*ap
 	switch {
 	case h.WaveId != 0:
 		addBlocker("", "the host is already in wave or drain "+formatID(h.WaveId))
-	case c.findEarlierPatch(h) != "":
-		addBlocker("", "an earlier patch has not ended: "+c.findEarlierPatch(h))
-	case !h.isConnected() && !h.IsConfirmedDown && len(h.vms) == 0:
+	case !h.IsConnected() && !h.IsConfirmedDown && len(h.vms) == 0 && !h.GetPermit().BlocksPatch():
 		addBlocker("", "the host is disconnected")
 	default:
-		addBlocker("", c.findReleaseCause(h))
+		addBlocker("", describePredictedBlocker(h))
 	}
 	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
 		if c.vms[vmID] == nil && hasCopy(h.reports[vmID]) {
@@ -103,7 +100,7 @@ func (c *Core) listPlanBlockers(h *host, maxPause time.Duration) (blockers []*ap
 		}
 	}
 	for _, v := range h.vms {
-		if c.getShownHost(v) == h && (v.state != apiv1.VmState_VM_STATE_RUNNING || !h.isConnected()) {
+		if c.getShownHost(v) == h && (v.state != apiv1.VmState_VM_STATE_RUNNING || !h.IsConnected()) {
 			reason, _ := c.explainVM(v)
 			addBlocker(v.Spec.Name, reason)
 		} else if err := v.Spec.CheckDevicePause(maxPause); err != nil && c.getShownHost(v) == h {
@@ -162,4 +159,11 @@ func (c *Core) addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch) {
 		plan.EstimatedDurationNs += plan.Policy.HealthPeriodNs
 		plan.StageHostCounts = append(plan.StageHostCounts, 0)
 	}
+}
+
+func describePredictedBlocker(h *host) string {
+	if blocker := h.PredictBlocker(); !blocker.AllowsPermit() {
+		return h.DescribeBlocker(blocker)
+	}
+	return ""
 }

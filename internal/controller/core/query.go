@@ -127,7 +127,7 @@ func listPage[T any, View proto.Message](index *btree.Map[string, T], page *apiv
 func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 	counts, storageCounts := &c.counts, c.storage.GetCounts()
 	result := &apiv1.ClusterStatus{
-		HostCount: uint32(c.hostsByName.Len()), ConnectedHostCount: uint32(counts.connectedHosts), CordonedHostCount: uint32(counts.cordonedHosts),
+		HostCount: uint32(c.hostsByName.Len()), ConnectedHostCount: uint32(counts.connectedHosts), CordonedHostCount: uint32(c.Machines.GetCounts().Cordoned),
 		StoreCount: uint32(c.storage.GetStores().Len()), ConnectedStoreCount: uint32(storageCounts.ConnectedStores),
 		DiskCount: uint32(len(c.disks)), SegmentCount: uint32(storageCounts.Segments), DegradedSegmentCount: uint32(storageCounts.DegradedSegments), WaitingSegmentCount: uint32(storageCounts.WaitingSegments),
 		VmCount:        uint32(len(c.vms)),
@@ -143,8 +143,13 @@ func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 		OpenMigrationCount: uint32(c.openAttempts.Len()),
 	}
 	c.describeFeatures(result)
-	for _, known := range c.controllers.Values() {
+	for _, known := range c.Controllers.List() {
 		result.Controllers = append(result.Controllers, &apiv1.ControllerStatus{Name: known.Name, Address: known.Address})
 	}
 	return result
+}
+
+// IsIsolated reports whether another controller could lead, and at most half of the nodes are connected to this one.
+func (c *Core) IsIsolated() bool {
+	return c.Controllers.CanAnotherLead() && 2*(c.counts.connectedHosts+c.storage.GetCounts().ConnectedStores) <= c.hostsByName.Len()+c.storage.GetStores().Len()
 }

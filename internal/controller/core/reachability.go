@@ -1,10 +1,12 @@
 package core
 
+import "drainless/internal/controller/core/machine"
+
 // watchReachability updates the VMs of hosts, which are disconnected as of now, once those count as unreachable.
 func (c *Core) watchReachability(hosts ...*host) {
-	c.clock.Schedule(c.clock.Now().Add(unreachableDelay), func() {
+	c.clock.Schedule(c.clock.Now().Add(machine.UnreachableDelay), func() {
 		for _, h := range hosts {
-			if c.isUnreachable(h) {
+			if h.IsUnreachable() {
 				for _, v := range h.vms {
 					c.vmQueue.Push(v)
 				}
@@ -15,5 +17,5 @@ func (c *Core) watchReachability(hosts ...*host) {
 
 func (c *Core) isOnUnreachableHost(v *vm) bool {
 	h := c.getShownHost(v)
-	return h != nil && !c.startTime.IsZero() && c.isUnreachable(h)
+	return h != nil && !c.startTime.IsZero() && h.IsUnreachable()
 }

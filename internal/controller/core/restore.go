@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"drainless/internal/controller/core/lifecycle"
-	"drainless/internal/controller/core/writes"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/record"
 )
 
@@ -51,7 +51,7 @@ func (c *Core) waitForMigrationGrant(v *vm) bool {
 // explainStaleness says why a VM with a stale record and no known copy might still run.
 func (c *Core) explainStaleness(v *vm) (reason, remedy string) {
 	if name := c.grants.GetUnreportedHost(); name != "" {
-		return fmt.Sprintf("the records were restored, and %s has not reported since and might run the VM", name), describeReturnOrConfirmation(name)
+		return fmt.Sprintf("the records were restored, and %s has not reported since and might run the VM", name), machine.DescribeRemedy(name)
 	}
 	reason = fmt.Sprintf("the VM left %s in a migration that the restored records lack, and %s",
 		v.Owner.GetHost(), cmp.Or(v.wait.Message, "a host that they also lack might run it"))
@@ -62,22 +62,12 @@ func (c *Core) explainStaleness(v *vm) (reason, remedy string) {
 	return reason, remedy
 }
 
-// withdrawConfirmation is for a host that has a grant, for bootID, which the records lack. A confirmation
-// covers that grant only if it is from this term, and for that boot or for a host without a known one.
+// withdrawConfirmation is for a host that has a grant, for bootID, which the records lack.
 func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
-	isOtherBoot := h.BootId != 0 && h.BootId != bootID && h.connectTime.IsZero()
-	if !h.IsConfirmedDown || h.isConfirmedInTerm && !isOtherBoot {
-		return
+	if h.WithdrawConfirmation(bootID) {
+		c.hostsByName.Set(h.Name, h)
+		c.queueHostAndVMs(h)
 	}
-	c.config.Logger.Warn("a host that was confirmed down has a grant that the confirmation does not cover", "host", h.Name, "boot_id", formatID(bootID))
-	edited := writes.Edit(c.writes, h.Host)
-	if isOtherBoot {
-		edited.BootId = 0 // The recorded boot has ended, and no longer keeps its successor out.
-	}
-	edited.IsRemoved, h.isConfirmedInTerm = false, false
-	updateFlag(&edited.IsConfirmedDown, false, &c.counts.confirmedDownHosts)
-	c.hostsByName.Set(h.Name, h)
-	c.queueHostAndVMs(h)
 }
 
 // noteNodeTerm handles the highest term that a node enforces. No new term could exceed one that is ahead of the

@@ -271,7 +271,7 @@ func TestConfirmationOnlyAdmitsARefusedProcessThatRunsGuests(t *testing.T) {
 		BootId: c.Hosts[0].GetBootID() + 1, HandoffAddress: "other:1", Origin: &nodepb.Origin{MachineId: "other"},
 		Copies: []*nodepb.CopyReport{{VmId: 1, State: nodepb.CopyState_COPY_STATE_RUNNING}},
 	}
-	_, err := c.Term.Core.AdmitHost("host-0", hello)
+	_, err := c.Term.Core.Machines.AdmitHost("host-0", hello)
 	require.ErrorContains(t, err, "host confirm-down host-0")
 	c.Term.Core.RecordRefusal(pki.Identity{Name: "host-0", Role: pki.RoleHost}, err.Error())
 	c.ConfirmDown(c.Hosts[0])
@@ -279,7 +279,7 @@ func TestConfirmationOnlyAdmitsARefusedProcessThatRunsGuests(t *testing.T) {
 	c.Sleep(time.Minute)
 	require.False(t, c.GetHost("host-0").IsSafeToReboot)
 	require.Equal(t, apiv1.VmState_VM_STATE_STARTING, c.GetVM("vm").State)
-	check, err := c.Term.Core.AdmitHost("host-0", hello)
+	check, err := c.Term.Core.Machines.AdmitHost("host-0", hello)
 	require.NoError(t, err)
 	require.Nil(t, check)
 }

@@ -66,8 +66,8 @@ func newSafetyModel(t *testing.T, seed uint64) *safetyModel {
 	s.Repeat(coretest.TickInterval, func() {
 		s.Term.Apply(func(running *core.Core) {
 			for index, name := range s.Config.EtcdMembers {
-				running.RegisterController(name, name+":1", s.Hosts[index].Origin)
-				running.SetControllerHealth(name, !s.machines[index].isDown)
+				running.Controllers.Register(name, name+":1", s.Hosts[index].Origin)
+				running.Controllers.SetHealth(name, !s.machines[index].isDown)
 			}
 		})
 	})

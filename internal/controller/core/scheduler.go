@@ -24,11 +24,9 @@ type schedulerState struct {
 	unplacedVMs              []*vm
 	isUnplacedRetryScheduled bool
 	// rollout is that of the latest wave, or empty once a wave without a named rollout has ended.
-	rollout        string
-	groups         map[string]*group
-	hostsByMachine map[string][]*host
-	hostlessByName map[string]*host
-	waves          btree.Map[uint64, *wave]
+	rollout string
+	groups  map[string]*group
+	waves   btree.Map[uint64, *wave]
 	// fleetLimitedWaves wait for Config.MaxMigrations.
 	fleetLimitedWaves []*wave
 	waveQueue         workqueue.Queue[*wave]
@@ -45,14 +43,8 @@ type hostSchedule struct {
 	// incomingSlotCount counts the attempts to it that occupy a slot, and limitedVMs wait for one to end.
 	incomingSlotCount int
 	limitedVMs        []*vm
-	// machineKeys are where hostsByMachine has it, and machineCheckTime is when its machine is checked again.
-	machineKeys      []string
+	// machineCheckTime is when its machine is checked again.
 	machineCheckTime time.Time
-	// hookReportTime is when a runner last reported its hook, or zero if none has in this term.
-	hookReportTime time.Time
-	// hostlessRecord is where a hostless host is saved. It is nil until its first wave.
-	isHostless     bool
-	hostlessRecord *record.WaveHost
 }
 
 // vmSchedule is the scheduler's part of a VM.
@@ -73,29 +65,32 @@ type vmSchedule struct {
 }
 
 func newSchedulerState() schedulerState {
-	return schedulerState{groups: map[string]*group{}, hostsByMachine: map[string][]*host{}, hostlessByName: map[string]*host{}}
+	return schedulerState{groups: map[string]*group{}}
 }
 
 // loadWaveHosts follows the loading of waves and hosts.
 func (c *Core) loadWaveHosts(records []record.Record) error {
-	for _, value := range selectRecords[*record.WaveHost](records) {
+	for _, value := range record.Select[*record.WaveHost](records) {
 		w := c.getWave(value.WaveId)
 		if w == nil || w.patch == nil {
 			return fmt.Errorf("%w: host %q is in wave %016x, which has no record", ErrInconsistent, value.Host.Name, value.WaveId)
 		}
-		if value.Machine != nil {
-			c.addWaveHost(w, value, c.loadHostless(w, value))
-			continue
+		h := unwrapHost(c.Machines.GetMemberHost(value))
+		if h.WaveId == w.Id {
+			w.hosts.Set(h.Name, h)
+			c.hostQueue.Push(h)
 		}
-		h := c.getOrAddHost(value.Host.Name)
-		upgradeWaveHost(w, value, h)
+		upgradeWaveHost(w, value)
 		c.guardEndedMember(c.addWaveHost(w, value, h))
 		if value.Host.Phase == hostDone && h.Maintenance.GetWaveId() == w.Id {
 			h.failureCount, h.serialFailureCount, h.lastFailureReason = int(value.FailedArrivalCount), value.FailedArrivalCount, value.FailedArrivalReason
 		}
 	}
 	for _, h := range c.hostsByName.Values() {
-		c.indexMachine(h)
+		if w := c.getWave(h.WaveId); w != nil {
+			w.hosts.Set(h.Name, h)
+			c.hostQueue.Push(h)
+		}
 		c.updatePlacement(h)
 	}
 	c.updateRollout()
@@ -104,7 +99,6 @@ func (c *Core) loadWaveHosts(records []record.Record) error {
 
 // onHostConnected follows a Hello, in the group that saves the host.
 func (c *Core) onHostConnected(h *host) {
-	c.indexMachine(h)
 	c.updatePlacement(h)
 	if member := h.waveHost; member != nil && member.Phase == hostQueued {
 		// Its pool or its memory may have changed.

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -10,7 +9,6 @@ import (
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
 )
 
@@ -30,15 +28,13 @@ func (c *Core) loadStores(records []record.Record) {
 	c.storage = segments.New(segments.Config{
 		Environment: storageEnvironment{c}, Writes: c.writes, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
 		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds,
-	}, selectRecords[*record.Store](records))
-	c.grants = newGrantManager(c)
+	}, record.Select[*record.Store](records))
 }
 
 // ConnectStore answers the Hello that starts session.
 func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHello) {
 	c.noteNodeTerm(name, func() record.Record { return c.storage.GetOrAddStore(name).Store }, hello.HighestTerm)
 	c.storage.ConnectStore(name, uint64(session), hello)
-	c.refreshNode(name)
 }
 
 // DisconnectStore ends the store's session.
@@ -47,23 +43,6 @@ func (c *Core) DisconnectStore(name string) { c.storage.DisconnectStore(name) }
 // HandleStoreHeartbeat applies a heartbeat of the store's current session.
 func (c *Core) HandleStoreHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat) {
 	c.storage.HandleHeartbeat(name, heartbeat)
-}
-
-// listStoresOnMachine returns the names of the store nodes that last ran on machine.
-func (c *Core) listStoresOnMachine(machine *nodepb.Origin) []string {
-	return slices.DeleteFunc(slices.Clone(c.storage.ListStoresOnMachine(machine.GetMachineId())), func(name string) bool {
-		return !origin.IsSameMachine(machine, c.getStoreMachine(name))
-	})
-}
-
-// findStoreOutageCause returns why store node name may not stop while those for which
-// isDown is true are down too, or "" if every segment keeps its quorum.
-func (c *Core) findStoreOutageCause(name string, isDown func(name string) bool) string {
-	s, exists := c.storage.GetStores().Get(name)
-	if !exists {
-		return ""
-	}
-	return c.storage.FindOutageCause(s, func(other *segments.Store) bool { return isDown(other.Name) })
 }
 
 // storageEnvironment implements segments.Environment.
@@ -100,13 +79,11 @@ func (e storageEnvironment) EndOverdueGrant(diskID uint64) {
 	e.c.disks[diskID].ledger.EndOverdueOperatorGrant()
 }
 
-func (e storageEnvironment) IsMachineUnderMaintenance(machine *nodepb.Origin) bool {
-	return e.c.isMachineUnderMaintenance(machine)
+func (e storageEnvironment) IsStoreRebooting(name string) bool {
+	return e.c.Machines.IsStoreRebooting(name)
 }
-
-func (e storageEnvironment) IsMachineReleased(machine *nodepb.Origin) bool {
-	return e.c.isMachineReleased(machine)
-}
+func (e storageEnvironment) IsStoreDown(name string) bool  { return e.c.Machines.IsStoreDown(name) }
+func (e storageEnvironment) NotifyStore(s *segments.Store) { e.c.Machines.UpdateStore(s) }
 
 func (e storageEnvironment) RecordRefusal(name, cause string) {
 	e.c.RecordRefusal(pki.Identity{Name: name, Role: pki.RoleStore}, cause)

@@ -28,8 +28,8 @@ func alignArrival(v *record.Vm, a *record.Attempt) {
 	a.HasArrived = a.HasArrived || v.Owner.GetAttemptId() == a.Migration.Id
 }
 
-// upgradeWaveHost adds what a leader of release 58714f6 does not record, or drops at a host's Hello.
-func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
+// upgradeWaveHost adds what a leader of release 58714f6 does not record.
+func upgradeWaveHost(w *wave, stored *record.WaveHost) {
 	member := stored.Host
 	if member.Stage == 0 && member.Phase > hostQueued && member.Phase <= hostDone {
 		member.Stage = w.stored.StageNumber
@@ -37,34 +37,16 @@ func upgradeWaveHost(w *wave, stored *record.WaveHost, h *host) {
 	if member.Phase == hostDone {
 		member.Proof = cmp.Or(member.Proof, proofPending)
 	}
-	isReleased := member.Phase >= hostSafe && member.Phase <= hostChecking
-	if !isReleased && (h.Maintenance != nil || !h.IsCordoned || member.Phase == hostDone || stored.SafeBootId != h.BootId) {
-		return
-	}
-	h.Maintenance = cmp.Or(h.Maintenance, &record.HostMaintenance{ReleasedBootId: stored.SafeBootId, ReleaseUnixNs: member.SafeUnixNs})
-	h.Maintenance.WaveId = w.Id
-	if !w.patch.SkipsReboot {
-		h.Maintenance.PendingBootId = stored.SafeBootId
-		h.Maintenance.MayHaveOrderedReboot = h.Maintenance.MayHaveOrderedReboot || member.Phase == hostChecking && w.patch.NeedsAcknowledgement
-	}
-	if member.Phase == hostPatching {
-		h.Maintenance.HookClaimId = stored.ClaimId
-	} else {
-		h.Maintenance.HookClaimId = 0
-	}
 }
 
 // guardEndedMember assumes the worst of what an earlier release does not record about a host that has left its
-// wave unpatched: that an operator has cordoned it since, and that its hook has ordered a reboot.
+// wave unpatched: that an operator has cordoned it since.
 func (c *Core) guardEndedMember(member *waveHost) {
 	h := member.host
 	if c.isFeatureEnabled(feature.SafetyRecords) || member.Phase <= hostDone || !h.IsCordoned {
 		return
 	}
 	member.stored.StaysCordoned = true
-	if member.stored.ClaimId != 0 && h.isRebootPending() && h.Maintenance.WaveId == member.wave.Id {
-		h.Maintenance.MayHaveOrderedReboot = true
-	}
 	c.guardedMembers = append(c.guardedMembers, member)
 }
 
@@ -74,7 +56,6 @@ func (c *Core) saveGuardedMembers() {
 		if c.getWave(member.wave.Id) != nil {
 			c.save(member.stored)
 		}
-		c.saveHost(member.host)
 		c.endGroup()
 	}
 	c.guardedMembers = nil

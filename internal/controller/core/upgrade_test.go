@@ -33,8 +33,8 @@ func addEarlierController(c *coretest.Cluster, missing ...feature.Feature) {
 
 func connectPeerController(c *coretest.Cluster, features []string) {
 	c.Term.Apply(func(leader *core.Core) {
-		leader.RegisterController("peer", "peer:1", nil)
-		leader.ConnectController("peer", features)
+		leader.Controllers.Register("peer", "peer:1", nil)
+		leader.Controllers.Connect("peer", 0, features)
 	})
 }
 
@@ -135,49 +135,4 @@ func TestCrashOfAGuestDoesNotHideWhyItCannotMove(t *testing.T) {
 	require.NotEmpty(t, failure)
 	require.Contains(t, c.GetVM("vm").Reason, "the guest has crashed")
 	require.Contains(t, c.GetVM("vm").Reason, failure)
-}
-
-// downgradeHostRecords removes the fields of each host that release 1396873 does not have.
-func downgradeHostRecords(c *coretest.Cluster) {
-	c.Sleep(time.Second)
-	c.Etcd = c.EditRecords(func(value record.Record) {
-		if h, isHost := value.(*record.Host); isHost && h.Maintenance != nil {
-			h.HasOperatorCordon, h.Maintenance.MayHaveOrderedReboot, h.Maintenance.HookEndUnixNs = false, false, 0
-		}
-	})
-	delete(c.Etcd, (&record.Feature{Name: feature.SafetyRecords.Name}).GetKey())
-	// The first leader enables the feature, so the second has only what that one has stored.
-	for range 2 {
-		c.RestartController(0)
-		c.Sleep(10 * time.Second)
-	}
-}
-
-func TestOperatorCordonFromBeforeAnUpgradeOutlastsARetry(t *testing.T) {
-	for name, isCordoned := range map[string]bool{"cordoned": true, "uncordoned since": false} {
-		t.Run(name, func(t *testing.T) {
-			c := coretest.NewCluster(t, 1, 2, 3)
-			c.EndHook(c.StartHook(), "exit status 1")
-			c.CordonHosts("host-0")
-			c.Hosts[0].Reboot(0)
-			if downgradeHostRecords(c); !isCordoned {
-				c.UncordonHosts("host-0")
-			}
-			c.ControlWave(coretest.WaveRetry)
-			require.EqualValues(t, 1, c.RebootClaimedHosts(time.Second, nil).DoneCount)
-			require.Equal(t, isCordoned, c.GetHost("host-0").IsCordoned)
-		})
-	}
-}
-
-func TestHookThatFailedBeforeAnUpgradeMayHaveOrderedAReboot(t *testing.T) {
-	c := coretest.NewCluster(t, 1, 2, 3)
-	c.EndHook(c.StartHook(), "exit status 255")
-	downgradeHostRecords(c)
-	c.ControlWave(coretest.WaveRetry)
-	c.Sleep(10 * time.Second)
-	require.Empty(t, c.ClaimHosts(0))
-	c.Hosts[0].Reboot(0)
-	c.WaitForPhase(coretest.HostSafe)
-	require.Equal(t, []string{"host-0"}, c.ClaimHosts(0))
 }

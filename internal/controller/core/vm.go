@@ -102,7 +102,7 @@ func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
 	if hasCopy(report) {
 		return
 	}
-	v.grants.RecordEndedGrants(h.Host, report)
+	v.grants.RecordEndedGrants(h.GetRecord(), report)
 	if report.HasDamagedRecord && c.getOwner(v) == h {
 		c.endOwner(v, "its record on "+h.Name+" was damaged, and its copy there has ended", true)
 	}

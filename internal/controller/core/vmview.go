@@ -9,12 +9,9 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/lifecycle"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/ownership"
 )
-
-func describeReturnOrConfirmation(name string) string {
-	return fmt.Sprintf("restore its connection or, once %s is certainly powered off, run `host confirm-down %s`", name, name)
-}
 
 // explainVM says what keeps the VM from running or moving, and what would end that.
 func (c *Core) explainVM(v *vm) (reason, remedy string) {
@@ -28,13 +25,13 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 			return reason, remedy
 		}
 	}
-	if h := c.getShownHost(v); h != nil && !h.isConnected() {
-		return h.Name + " is disconnected and might run the VM", "if its agent is down, start it, because the disks wait for it; otherwise " + describeReturnOrConfirmation(h.Name)
+	if h := c.getShownHost(v); h != nil && !h.IsConnected() {
+		return h.Name + " is disconnected and might run the VM", "if its agent is down, start it, because the disks wait for it; otherwise " + machine.DescribeRemedy(h.Name)
 	}
 	if v.wait.Reason != lifecycle.NotWaiting && v.Start.GetTarget() != nil {
 		for _, name := range v.Start.RequiredHosts {
-			if h := c.hosts[name]; h != nil && !h.isConnected() && !h.IsConfirmedDown {
-				return name + " is disconnected and might run the VM", describeReturnOrConfirmation(name)
+			if h := c.hosts[name]; h != nil && !h.IsConnected() && !h.IsConfirmedDown {
+				return name + " is disconnected and might run the VM", machine.DescribeRemedy(name)
 			}
 		}
 	}
@@ -44,7 +41,7 @@ func (c *Core) explainVM(v *vm) (reason, remedy string) {
 		return c.explainStaleness(v)
 	case state == apiv1.VmState_VM_STATE_LOST && v.grants.FindUnrecordedHolder() != "":
 		name := v.grants.FindUnrecordedHolder()
-		return name + " has a grant of the disk that the records lack, and might run the VM", describeReturnOrConfirmation(name)
+		return name + " has a grant of the disk that the records lack, and might run the VM", machine.DescribeRemedy(name)
 	case state == apiv1.VmState_VM_STATE_CRASHED:
 		if v.FailedAttemptCount > 0 && v.Reason != "" {
 			condition += "; " + v.Reason
@@ -110,10 +107,10 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 	}
 	isSourceSettled := a.isSourceSettled()
 	switch {
-	case !isSourceSettled && !a.source.isConnected():
-		return fmt.Sprintf("the source %s is disconnected and has not reported the outcome", a.Source), describeReturnOrConfirmation(a.Source)
-	case isSourceSettled && a.destination != nil && !a.destination.isConnected():
-		return fmt.Sprintf("the destination %s is disconnected and might run the VM", destination), describeReturnOrConfirmation(destination)
+	case !isSourceSettled && !a.source.IsConnected():
+		return fmt.Sprintf("the source %s is disconnected and has not reported the outcome", a.Source), machine.DescribeRemedy(a.Source)
+	case isSourceSettled && a.destination != nil && !a.destination.IsConnected():
+		return fmt.Sprintf("the destination %s is disconnected and might run the VM", destination), machine.DescribeRemedy(destination)
 	case a.State == migrationUnresolvable:
 		return fmt.Sprintf("the VM is paused on %s: %s has lost its record of the attempt, and may have run the VM before that", a.Source, destination), resolve
 	case a.State == migrationInDoubt && isSourceSettled:
@@ -158,7 +155,7 @@ func (c *Core) buildVMView(v *vm) *apiv1.Vm {
 		LastHost: v.Owner.GetHost(), AutoRestart: v.AutoRestart, MaxThrottle: v.MaxThrottle,
 	}
 	if h := c.getShownHost(v); h != nil {
-		view.Host, view.IsHostConnected = h.Name, h.isConnected()
+		view.Host, view.IsHostConnected = h.Name, h.IsConnected()
 	}
 	if v.attempt != nil {
 		view.MigrationId = v.attempt.Id

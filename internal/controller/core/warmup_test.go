@@ -15,7 +15,7 @@ import (
 
 // failOverFromFrozenController starts a term in which the named nodes stay with a frozen controller for 6 s.
 func failOverFromFrozenController(c *coretest.Cluster, names ...string) {
-	c.Term.Apply(func(running *core.Core) { running.RegisterController("frozen", "frozen:1", &nodepb.Origin{}) })
+	c.Term.Apply(func(running *core.Core) { running.Controllers.Register("frozen", "frozen:1", &nodepb.Origin{}) })
 	c.Sleep(coretest.TickInterval)
 	for _, name := range names {
 		c.Unreachable[name] = true

@@ -97,6 +97,7 @@ func (c *Core) evictWaves(hasPolicy bool) {
 	oldest := slices.MinFunc(ended, func(a, b *wave) int { return cmp.Compare(a.EndUnixNs, b.EndUnixNs) })
 	if hasPolicy {
 		for _, member := range oldest.patch.members.Values() {
+			member.host.ForgetWave(member.stored)
 			c.writes.Delete(member.stored)
 			c.endGroup()
 		}
@@ -116,15 +117,14 @@ func (c *Core) setWave(h *host, w *wave) {
 		c.updateWaveEntry(v, nil)
 	}
 	if h.Maintenance != nil {
-		h.Maintenance.MoveFailures = nil
+		h.EditMaintenance().MoveFailures = nil
 	}
-	h.WaveId, h.startedCount = 0, 0
+	h.Edit().WaveId, h.startedCount = 0, 0
 	if w != nil {
-		h.WaveId, w.EndUnixNs, w.hasReservations = w.Id, 0, false
+		h.Edit().WaveId, w.EndUnixNs, w.hasReservations = w.Id, 0, false
 		w.hosts.Set(h.Name, h)
 		c.save(w.stored)
 	}
-	c.saveHost(h)
 	c.queueHostAndVMs(h)
 }
 
@@ -153,7 +153,7 @@ func (c *Core) updateSlot(a *attempt) {
 		awaited = a.destination
 	}
 	switch {
-	case a.isInDoubt() || c.hasTimedOut(a) || c.isUnreachable(awaited):
+	case a.isInDoubt() || c.hasTimedOut(a) || awaited.IsUnreachable():
 		c.setSlot(a, slotNone)
 	case a.BarrierUnixNs != 0 || a.State != migrationInProgress || a.Phase > apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED:
 		c.setSlot(a, slotPastBarrier)
@@ -212,5 +212,13 @@ func (c *Core) reconcileWave(w *wave) {
 		c.updateRollout()
 		c.save(w.stored)
 		c.config.Sink.Notify(Topic{waveID: w.Id})
+	}
+}
+
+func (c *Core) queueOpenWaves() {
+	for _, w := range c.waves.Values() {
+		if w.EndUnixNs == 0 {
+			c.waveQueue.Push(w)
+		}
 	}
 }

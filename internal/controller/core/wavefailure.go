@@ -45,7 +45,7 @@ func (c *Core) getMoveFailures(v *vm) *record.MoveFailures {
 
 // editMoveFailures returns the entry of an active VM, which the current group saves.
 func (c *Core) editMoveFailures(v *vm) *record.MoveFailures {
-	maintenance, failures := c.editMaintenance(c.getOwner(v)), c.getMoveFailures(v)
+	maintenance, failures := c.getOwner(v).EditMaintenance(), c.getMoveFailures(v)
 	if failures == nil {
 		failures = &record.MoveFailures{OwnerAttemptId: v.Owner.AttemptId}
 		maintenance.MoveFailures = append(maintenance.MoveFailures, failures)

@@ -25,7 +25,7 @@ const (
 
 // healthProbe is the CheckHealth command of one session of a patched host.
 type healthProbe struct {
-	session Session
+	connectionCount uint64
 	// commandID is zero unless a reply is expected.
 	commandID    uint64
 	hasPassed    bool
@@ -63,13 +63,13 @@ func addSampleVMs(stored *record.WaveHost, h *host) {
 func (c *Core) findHealthCause(member *waveHost) string {
 	h, healthPeriod := member.host, time.Duration(member.wave.patch.HealthPeriodNs)
 	switch {
-	case !h.isConnected():
+	case !h.IsConnected():
 		return "waiting for the host to reconnect"
-	case h.isSecondRebootPending():
-		return describeSecondReboot(h.Name)
-	case h.isRebootPending():
+	case h.GetPermit().IsSecondReboot:
+		return h.DescribeSecondReboot()
+	case h.GetPermit().IsRebootPending:
 		return "waiting for the host to reboot"
-	case c.clock.Now().Sub(h.connectTime) < healthPeriod || c.clock.Now().Sub(member.checkStart) < healthPeriod:
+	case c.clock.Now().Sub(h.GetConnectTime()) < healthPeriod || c.clock.Now().Sub(member.checkStart) < healthPeriod:
 		return "waiting for the host to stay connected for the health period"
 	case !c.isWarm:
 		// The wave must not end as a success before the other hosts could report a loss.
@@ -78,7 +78,7 @@ func (c *Core) findHealthCause(member *waveHost) string {
 		// The wave must not end as a success before that host's VMs are accounted for.
 		return member.wave.patch.describeSilentHost()
 	}
-	return c.findAbsentNode(h)
+	return h.DescribeAbsentNode()
 }
 
 // advanceHealthCheck returns a healthy host to service, or fails one that cannot run the VMs that it ran before.
@@ -87,9 +87,9 @@ func (c *Core) advanceHealthCheck(member *waveHost) {
 	if c.findHealthCause(member) != "" {
 		return
 	}
-	if probe.session != h.session {
+	if probe.connectionCount != h.GetConnectionCount() {
 		// A machine without an agent cannot answer CheckHealth.
-		*probe = healthProbe{session: h.session, hasPassed: h.isHostless}
+		*probe = healthProbe{connectionCount: h.GetConnectionCount(), hasPassed: h.IsAgentless()}
 	}
 	switch {
 	case probe.hasPassed:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/machine"
 )
 
 const (
@@ -61,8 +62,8 @@ func (c *Core) hasJustMoved(w *wave, v *vm, harmTime time.Time) bool {
 // getEarliestLossTime returns the earliest time at which a VM whose loss is found now can have ended on h.
 // It is zero if that may have been in an earlier term.
 func (c *Core) getEarliestLossTime(v *vm, h *host) time.Time {
-	if h.hasLostBoot(v.Owner.BootId) || h.connectTime.Equal(c.clock.Now()) {
-		return h.disconnectTime
+	if h.hasLostBoot(v.Owner.BootId) || h.GetConnectTime().Equal(c.clock.Now()) {
+		return h.GetDisconnectTime()
 	}
 	return c.clock.Now()
 }
@@ -186,9 +187,9 @@ func (c *Core) setPatchSuspect(w *wave, isSuspect bool) {
 // cordonSuspect keeps VMs off a host until an operator uncordons it or a wave patches it again.
 func (c *Core) cordonSuspect(w *wave, h *host, reason string) {
 	if h.Maintenance.GetSuspectReason() == "" {
-		c.editMaintenance(h).SuspectReason = truncateReason(reason)
+		h.EditMaintenance().SuspectReason = truncateReason(reason)
 	}
-	c.setCordoned(h, true)
+	h.SetCordoned(true)
 	if len(w.stored.SuspectHosts) < maxListedLossCount {
 		w.stored.SuspectHosts = addItem(w.stored.SuspectHosts, h.Name)
 		c.save(w.stored)
@@ -196,7 +197,7 @@ func (c *Core) cordonSuspect(w *wave, h *host, reason string) {
 	if member, _ := w.patch.phases[hostDone].Get(h.Name); member != nil {
 		c.failWaveHost(member, reason)
 	}
-	h.Maintenance.IsProven = false
+	h.EditMaintenance().IsProven = false
 }
 
 // failDestination fails a patched host to which no VM could move.
@@ -209,11 +210,11 @@ func (c *Core) failDestination(member *waveHost) {
 // lost until they reboot or are confirmed down, which may never happen without an operator.
 func (c *Core) checkPatchedHosts(w *wave) {
 	w.patch.silentHost = nil
-	limit := max(min(maxSilence, time.Duration(w.patch.StallTimeoutNs)), 2*unreachableDelay)
+	limit := max(min(maxSilence, time.Duration(w.patch.StallTimeoutNs)), 2*machine.UnreachableDelay)
 	for _, h := range c.listDisconnectedPatchedHosts(w) {
 		switch {
 		case h.IsCordoned && len(h.vms) == 0:
-		case c.isWarm && !c.storage.MayHaveDeferredHellos() && c.clock.Now().Sub(c.getUnreachableTime(h))+unreachableDelay >= limit:
+		case c.isWarm && !c.storage.MayHaveDeferredHellos() && c.clock.Now().Sub(h.GetUnreachableTime())+machine.UnreachableDelay >= limit:
 			reason := fmt.Sprintf("%s has been disconnected for %s since its patch", h.Name, limit)
 			if len(h.vms) == 0 {
 				c.cordonSuspect(w, h, reason)
@@ -230,7 +231,7 @@ func (c *Core) checkPatchedHosts(w *wave) {
 // listDisconnectedPatchedHosts covers the wave's hosts that are done, and those of other waves of its rollout that are no suspects yet.
 func (c *Core) listDisconnectedPatchedHosts(w *wave) (hosts []*host) {
 	for _, member := range w.patch.phases[hostDone].Values() {
-		if h := member.host; !h.isConnected() && !h.IsRemoved {
+		if h := member.host; !h.IsConnected() && !h.IsRemoved {
 			hosts = append(hosts, h)
 		}
 	}
@@ -238,7 +239,7 @@ func (c *Core) listDisconnectedPatchedHosts(w *wave) (hosts []*host) {
 		return hosts
 	}
 	c.hostsByName.Scan(func(_ string, h *host) bool {
-		if !h.isConnected() && h.isPatchedBy(w) && !h.IsConfirmedDown && h.Maintenance.GetSuspectReason() == "" {
+		if !h.IsConnected() && h.isPatchedBy(w) && !h.IsConfirmedDown && h.Maintenance.GetSuspectReason() == "" {
 			if _, isDone := w.patch.phases[hostDone].Get(h.Name); !isDone {
 				hosts = append(hosts, h)
 			}

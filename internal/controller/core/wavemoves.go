@@ -116,7 +116,7 @@ func (c *Core) isAwaitingSource(v *vm) bool {
 		return false
 	}
 	owner, w := c.getOwner(v), c.getDrainingWave(v)
-	return !owner.isConnected() && !owner.isQueuedInWave() && w != nil && w.isRunning()
+	return !owner.IsConnected() && !owner.isQueuedInWave() && w != nil && w.isRunning()
 }
 
 // reserveEvacuations gives the VMs of the wave's draining hosts their destinations all at once, so

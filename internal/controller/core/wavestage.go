@@ -144,10 +144,10 @@ func (c *Core) checkProof(member *waveHost) {
 	switch {
 	case !hasWorkingVM || slices.ContainsFunc(h.vms, func(v *vm) bool { return v.isStallHandled }):
 		member.proofStart = time.Time{}
-	case member.proofStart.Before(h.connectTime):
+	case member.proofStart.Before(h.GetConnectTime()):
 		member.proofStart = c.clock.Now()
 	case c.clock.Now().Sub(member.proofStart) >= time.Duration(member.wave.patch.HealthPeriodNs):
-		c.editMaintenance(h).IsProven = true
+		h.EditMaintenance().IsProven = true
 		c.setProof(member, proofProven)
 	}
 }
@@ -166,7 +166,7 @@ func (c *Core) requireCanary(member *waveHost) {
 		}
 		return
 	}
-	if !h.isConnected() && !h.IsCordoned {
+	if !h.IsConnected() && !h.IsCordoned {
 		return
 	}
 	hasFittingVM := false

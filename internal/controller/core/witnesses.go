@@ -7,5 +7,5 @@ import "drainless/internal/rpc/feature"
 func (c *Core) CanStoreWitness(name string, incarnation uint64) bool {
 	s, _ := c.storage.GetStores().Get(name)
 	return c.isFeatureEnabled(feature.Records4) && s != nil && s.Position.GetIncarnation() == incarnation &&
-		!s.IsRemoved && s.MaintenanceEndUnixNs <= c.clock.Now().UnixNano() && !c.isMachineReleased(s.Origin)
+		!s.IsRemoved && s.MaintenanceEndUnixNs <= c.clock.Now().UnixNano() && !c.Machines.IsStoreDown(s.Name)
 }

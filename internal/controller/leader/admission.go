@@ -53,9 +53,8 @@ func (l *Leader) registerLink(link *gatewayLink, batch *relay.Batch) error {
 	}
 	l.links[link] = struct{}{}
 	clear(l.movedHosts)
-	l.core.RegisterController(link.controller, batch.Address, batch.Origin)
-	l.core.SetControllerProcess(link.controller, batch.ProcessId)
-	l.core.ConnectController(link.controller, batch.Features)
+	l.core.Controllers.Register(link.controller, batch.Address, batch.Origin)
+	l.core.Controllers.Connect(link.controller, batch.ProcessId, batch.Features)
 	l.updateControllerHealth(link.controller)
 	return nil
 }
@@ -65,7 +64,7 @@ func (l *Leader) updateControllerHealth(name string) {
 	for link := range l.links {
 		isHealthy = isHealthy || link.controller == name && !link.isBehind
 	}
-	l.core.SetControllerHealth(name, isHealthy)
+	l.core.Controllers.SetHealth(name, isHealthy)
 }
 
 func (l *Leader) applyHostHello(link *gatewayLink, envelope *relay.Envelope, hello *nodepb.HostHello) {
@@ -78,7 +77,7 @@ func (l *Leader) applyHostHello(link *gatewayLink, envelope *relay.Envelope, hel
 	if !l.admitNode(candidate, hello.Features) {
 		return
 	}
-	switch check, err := l.core.AdmitHost(candidate.Name, hello); {
+	switch check, err := l.core.Machines.AdmitHost(candidate.Name, hello); {
 	case err != nil:
 		l.refuseProcess(candidate, err)
 	case check != nil:
@@ -105,13 +104,7 @@ func getCertificateID(envelope *relay.Envelope) pki.CertificateID {
 
 // loadRevocations returns a read-only set.
 func loadRevocations(records []record.Record) *machine.Revocations {
-	var revocations []*record.Revocation
-	for _, value := range records {
-		if revocation, isRevocation := value.(*record.Revocation); isRevocation {
-			revocations = append(revocations, revocation)
-		}
-	}
-	return machine.LoadRevocations(nil, revocations)
+	return machine.LoadRevocations(nil, record.Select[*record.Revocation](records))
 }
 
 func newNode(link *gatewayLink, envelope *relay.Envelope, role pki.Role, sender process) *node {

@@ -165,7 +165,7 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 	}
 	l.update(func() {
 		close(l.loaded)
-		l.revocations = l.core.GetRevocations()
+		l.revocations = l.core.Machines.GetRevocations()
 		for link := range l.trackedLinks {
 			l.applyBatch(link, &relay.Batch{})
 		}
@@ -183,7 +183,7 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 				l.publishTracker()
 				l.sendWitnessedPositions()
 				if l.ListEtcdMembers != nil {
-					l.core.SetEtcdMembers(l.ListEtcdMembers())
+					l.core.Controllers.SetEtcdMembers(l.ListEtcdMembers())
 				}
 			})
 			select {

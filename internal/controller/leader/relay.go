@@ -119,7 +119,7 @@ func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer
 		link.nodes = nil
 		if _, isRegistered := l.links[link]; isRegistered {
 			delete(l.links, link)
-			l.core.DisconnectController(name)
+			l.core.Controllers.Disconnect(name)
 			l.updateControllerHealth(name)
 			l.core.StartWarmup()
 		}

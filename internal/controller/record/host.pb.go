@@ -46,7 +46,7 @@ type Host struct {
 	// The rollout of the last wave that patched it.
 	Rollout     string           `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Maintenance *HostMaintenance `protobuf:"bytes,20,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
-	// The highest ReleaseMark.sequence that these records account for.
+	// Only release e5a5bb6 uses it. A leader of that release would cordon a host that lacks it.
 	ReleaseMarkSequence uint64 `protobuf:"varint,60,opt,name=release_mark_sequence,json=releaseMarkSequence,proto3" json:"release_mark_sequence,omitempty"`
 	// The record stays, confirmed down, because replicas can still name the host.
 	IsRemoved bool `protobuf:"varint,16,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
@@ -56,8 +56,8 @@ type Host struct {
 	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	KernelVersion string   `protobuf:"bytes,18,opt,name=kernel_version,json=kernelVersion,proto3" json:"kernel_version,omitempty"`
 	AgentVersion  string   `protobuf:"bytes,19,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
-	// It stands for the store node or the controller with its name, on a machine without an agent.
-	IsAgentless bool `protobuf:"varint,100,opt,name=is_agentless,json=isAgentless,proto3" json:"is_agentless,omitempty"`
+	// The node counts as down while a Permit with a number up to this may reboot its machine.
+	LastAwaitedPermit uint64 `protobuf:"varint,100,opt,name=last_awaited_permit,json=lastAwaitedPermit,proto3" json:"last_awaited_permit,omitempty"`
 	// The greatest capacity that a Hello may declare. Where one is lower, memory_bytes or cpu_count applies.
 	ApprovedMemoryBytes uint64 `protobuf:"varint,101,opt,name=approved_memory_bytes,json=approvedMemoryBytes,proto3" json:"approved_memory_bytes,omitempty"`
 	ApprovedCpuCount    uint32 `protobuf:"varint,102,opt,name=approved_cpu_count,json=approvedCpuCount,proto3" json:"approved_cpu_count,omitempty"`
@@ -254,11 +254,11 @@ func (x *Host) GetAgentVersion() string {
 	return ""
 }
 
-func (x *Host) GetIsAgentless() bool {
+func (x *Host) GetLastAwaitedPermit() uint64 {
 	if x != nil {
-		return x.IsAgentless
+		return x.LastAwaitedPermit
 	}
-	return false
+	return 0
 }
 
 func (x *Host) GetApprovedMemoryBytes() uint64 {
@@ -369,7 +369,7 @@ var File_internal_controller_record_host_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\xe8\t\n" +
+	"%internal/controller/record/host.proto\x12\x13drainless.record.v1\x1a%internal/controller/record/wave.proto\x1a internal/rpc/nodepb/origin.proto\"\xf5\t\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
@@ -395,8 +395,8 @@ const file_internal_controller_record_host_proto_rawDesc = "" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12%\n" +
 	"\x0ekernel_version\x18\x12 \x01(\tR\rkernelVersion\x12#\n" +
-	"\ragent_version\x18\x13 \x01(\tR\fagentVersion\x12!\n" +
-	"\fis_agentless\x18d \x01(\bR\visAgentless\x122\n" +
+	"\ragent_version\x18\x13 \x01(\tR\fagentVersion\x12.\n" +
+	"\x13last_awaited_permit\x18d \x01(\x04R\x11lastAwaitedPermit\x122\n" +
 	"\x15approved_memory_bytes\x18e \x01(\x04R\x13approvedMemoryBytes\x12,\n" +
 	"\x12approved_cpu_count\x18f \x01(\rR\x10approvedCpuCount\x12D\n" +
 	"\n" +

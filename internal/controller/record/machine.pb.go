@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: internal/controller/record/machine.proto
 
-// The records of machines, their reboot permits, and revoked certificates.
+// The records of reboot permits and revoked certificates.
 
 package record
 
@@ -23,146 +23,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Machine lists the nodes that one reboot stops. A node is bound to one at each Hello.
-type Machine struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// As in Origin.
-	MachineId     string         `protobuf:"bytes,2,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
-	HardwareIds   []string       `protobuf:"bytes,3,rep,name=hardware_ids,json=hardwareIds,proto3" json:"hardware_ids,omitempty"`
-	Nodes         []*MachineNode `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Machine) Reset() {
-	*x = Machine{}
-	mi := &file_internal_controller_record_machine_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Machine) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Machine) ProtoMessage() {}
-
-func (x *Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_machine_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Machine.ProtoReflect.Descriptor instead.
-func (*Machine) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_machine_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Machine) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Machine) GetMachineId() string {
-	if x != nil {
-		return x.MachineId
-	}
-	return ""
-}
-
-func (x *Machine) GetHardwareIds() []string {
-	if x != nil {
-		return x.HardwareIds
-	}
-	return nil
-}
-
-func (x *Machine) GetNodes() []*MachineNode {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
-type MachineNode struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
-	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The node counts as down while a Permit with a number up to this is open.
-	LastAwaitedPermit uint64 `protobuf:"varint,3,opt,name=last_awaited_permit,json=lastAwaitedPermit,proto3" json:"last_awaited_permit,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *MachineNode) Reset() {
-	*x = MachineNode{}
-	mi := &file_internal_controller_record_machine_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MachineNode) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MachineNode) ProtoMessage() {}
-
-func (x *MachineNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_machine_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MachineNode.ProtoReflect.Descriptor instead.
-func (*MachineNode) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_machine_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *MachineNode) GetRole() string {
-	if x != nil {
-		return x.Role
-	}
-	return ""
-}
-
-func (x *MachineNode) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *MachineNode) GetLastAwaitedPermit() uint64 {
-	if x != nil {
-		return x.LastAwaitedPermit
-	}
-	return 0
-}
-
 // Permit exists for as long as a machine that was reported safe may stop.
 type Permit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Higher than that of every permit that was open at its creation.
+	// Higher than that of every permit that was open or awaited at its creation.
 	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// The Host that a drain or a wave has named.
 	Holder            string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	IsHolderAgentless bool   `protobuf:"varint,3,opt,name=is_holder_agentless,json=isHolderAgentless,proto3" json:"is_holder_agentless,omitempty"`
-	// The nodes that count as down with the holder.
+	// The nodes of the holder's machine when it was reported safe. They count as down, wherever they run.
 	Stores      []string `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
 	Controllers []string `protobuf:"bytes,5,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// The remaining fields are those of machine.State.
@@ -185,7 +54,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_controller_record_machine_proto_msgTypes[2]
+	mi := &file_internal_controller_record_machine_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +66,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_machine_proto_msgTypes[2]
+	mi := &file_internal_controller_record_machine_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +79,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_machine_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_record_machine_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Permit) GetNumber() uint64 {
@@ -352,7 +221,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_controller_record_machine_proto_msgTypes[3]
+	mi := &file_internal_controller_record_machine_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +233,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_machine_proto_msgTypes[3]
+	mi := &file_internal_controller_record_machine_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +246,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_machine_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_record_machine_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Revocation) GetRole() string {
@@ -412,17 +281,7 @@ var File_internal_controller_record_machine_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_machine_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/machine.proto\x12\x13drainless.record.v1\"\x93\x01\n" +
-	"\aMachine\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
-	"\n" +
-	"machine_id\x18\x02 \x01(\tR\tmachineId\x12!\n" +
-	"\fhardware_ids\x18\x03 \x03(\tR\vhardwareIds\x126\n" +
-	"\x05nodes\x18\x04 \x03(\v2 .drainless.record.v1.MachineNodeR\x05nodes\"e\n" +
-	"\vMachineNode\x12\x12\n" +
-	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
-	"\x13last_awaited_permit\x18\x03 \x01(\x04R\x11lastAwaitedPermit\"\xc0\x05\n" +
+	"(internal/controller/record/machine.proto\x12\x13drainless.record.v1\"\xc0\x05\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12.\n" +
@@ -463,20 +322,17 @@ func file_internal_controller_record_machine_proto_rawDescGZIP() []byte {
 	return file_internal_controller_record_machine_proto_rawDescData
 }
 
-var file_internal_controller_record_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_controller_record_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_controller_record_machine_proto_goTypes = []any{
-	(*Machine)(nil),     // 0: drainless.record.v1.Machine
-	(*MachineNode)(nil), // 1: drainless.record.v1.MachineNode
-	(*Permit)(nil),      // 2: drainless.record.v1.Permit
-	(*Revocation)(nil),  // 3: drainless.record.v1.Revocation
+	(*Permit)(nil),     // 0: drainless.record.v1.Permit
+	(*Revocation)(nil), // 1: drainless.record.v1.Revocation
 }
 var file_internal_controller_record_machine_proto_depIdxs = []int32{
-	1, // 0: drainless.record.v1.Machine.nodes:type_name -> drainless.record.v1.MachineNode
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_machine_proto_init() }
@@ -490,7 +346,7 @@ func file_internal_controller_record_machine_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_machine_proto_rawDesc), len(file_internal_controller_record_machine_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

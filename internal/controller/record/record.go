@@ -57,18 +57,15 @@ type Change struct {
 }
 
 // GetKey implements Record.
-func (r *Host) GetKey() string {
-	if r.IsAgentless {
-		return "agentless/" + r.Name
+func (r *Host) GetKey() string { return "host/" + r.Name }
+
+// GetKey implements Record.
+func (r *Permit) GetKey() string {
+	if r.IsHolderAgentless {
+		return "permit/node/" + r.Holder
 	}
-	return "host/" + r.Name
+	return "permit/host/" + r.Holder
 }
-
-// GetKey implements Record.
-func (r *Machine) GetKey() string { return formatKey("machine", r.Id) }
-
-// GetKey implements Record.
-func (r *Permit) GetKey() string { return formatKey("permit", r.Number) }
 
 // GetKey implements Record.
 func (r *Revocation) GetKey() string { return "revocation/" + r.Role + "/" + r.Name }
@@ -116,7 +113,6 @@ func (r *Feature) GetKey() string { return featurePrefix + r.Name }
 func formatKey(kind string, number uint64) string { return fmt.Sprintf("%s/%016x", kind, number) }
 
 var constructors = map[string]func() Record{
-	"agentless":      func() Record { return &Host{} },
 	"archive":        func() Record { return &Archive{} },
 	"archivecontent": func() Record { return &ArchiveContent{} },
 	"attempt":        func() Record { return &Attempt{} },
@@ -124,7 +120,6 @@ var constructors = map[string]func() Record{
 	"disk":           func() Record { return &Disk{} },
 	"feature":        func() Record { return &Feature{} },
 	"host":           func() Record { return &Host{} },
-	"machine":        func() Record { return &Machine{} },
 	"permit":         func() Record { return &Permit{} },
 	"request":        func() Record { return &Request{} },
 	"revocation":     func() Record { return &Revocation{} },
@@ -228,4 +223,15 @@ func DecodeLeadership(data []byte) (*Leadership, error) {
 		return nil, err
 	}
 	return leadership, nil
+}
+
+// Select returns the records of type T.
+func Select[T Record](records []Record) []T {
+	var selected []T
+	for _, value := range records {
+		if value, ok := value.(T); ok {
+			selected = append(selected, value)
+		}
+	}
+	return selected
 }

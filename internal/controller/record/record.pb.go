@@ -586,9 +586,11 @@ type Controller struct {
 	// From its last link to a leader.
 	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	// It has not linked to a leader since the records were restored, so the restore may have removed it.
-	IsRestored    bool `protobuf:"varint,16,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestored bool `protobuf:"varint,16,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// As in Host.
+	LastAwaitedPermit uint64 `protobuf:"varint,100,opt,name=last_awaited_permit,json=lastAwaitedPermit,proto3" json:"last_awaited_permit,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Controller) Reset() {
@@ -668,6 +670,13 @@ func (x *Controller) GetIsRestored() bool {
 		return x.IsRestored
 	}
 	return false
+}
+
+func (x *Controller) GetLastAwaitedPermit() uint64 {
+	if x != nil {
+		return x.LastAwaitedPermit
+	}
+	return 0
 }
 
 // Feature exists once the feature is enabled.
@@ -770,7 +779,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x0f_accepted_bytes\"A\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
-	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"\xd8\x01\n" +
+	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"\x88\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -782,7 +791,8 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12\x1f\n" +
 	"\vis_restored\x18\x10 \x01(\bR\n" +
-	"isRestored\"\x1d\n" +
+	"isRestored\x12.\n" +
+	"\x13last_awaited_permit\x18d \x01(\x04R\x11lastAwaitedPermit\"\x1d\n" +
 	"\aFeature\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04nameB&Z$drainless/internal/controller/recordb\x06proto3"
 

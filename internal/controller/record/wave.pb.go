@@ -436,7 +436,8 @@ func (x *HostlessMachine) GetMaintenance() *HostMaintenance {
 	return nil
 }
 
-// HostMaintenance is what waves know about a host. It outlasts them.
+// HostMaintenance is what waves know about a host. It outlasts them. Before format version 4 it
+// also has the host's Permit, in the fields 2 to 6 and 10 to 15.
 type HostMaintenance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last wave that reported the host safe.

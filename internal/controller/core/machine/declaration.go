@@ -1,11 +1,9 @@
-// Package machine decides what the controllers accept of a host's own statements about itself.
 package machine
 
 import (
 	"fmt"
 	"maps"
 
-	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
@@ -59,8 +57,8 @@ func (d declaration) String() string {
 	return fmt.Sprintf("the pool %.100q, the failure domain %.100q, %d MiB and %d CPUs", d.pool, d.failureDomain, d.memoryBytes>>20, d.cpuCount)
 }
 
-// ApplyDeclaration gives updated, which replaces recorded, the labels, failure domain and capacity of hello, as far as they are approved.
-func ApplyDeclaration(updated, recorded *record.Host, hello *nodepb.HostHello) {
+// applyDeclaration gives updated, which replaces recorded, the labels, failure domain and capacity of hello, as far as they are approved.
+func applyDeclaration(updated, recorded *record.Host, hello *nodepb.HostHello) {
 	declared := declaration{hello.Labels[PoolLabel], hello.FailureDomain, hello.MemoryBytes, hello.CpuCount}
 	approved := getApproved(recorded)
 	if isFirstHello := recorded.HandoffAddress == "" || recorded.IsRemoved; isFirstHello {
@@ -77,27 +75,24 @@ func ApplyDeclaration(updated, recorded *record.Host, hello *nodepb.HostHello) {
 	}
 }
 
-// ApproveDeclaration accepts what the host has last declared.
-func ApproveDeclaration(group *writes.Group, h *record.Host) {
+// approveDeclaration accepts what the host has last declared.
+func (h *Host) approveDeclaration() {
 	declared := h.Unapproved
 	if declared == nil {
 		return
 	}
-	edited := writes.Edit(group, h)
+	edited := h.Edit()
 	edited.Labels, edited.FailureDomain = replacePool(h.Labels, declared.Pool), declared.FailureDomain
 	edited.MemoryBytes, edited.CpuCount = declared.MemoryBytes, declared.CpuCount
 	edited.Unapproved, edited.ApprovedMemoryBytes, edited.ApprovedCpuCount = nil, 0, 0
 }
 
-// IsOutOfService reports whether the host may get no VM.
-func IsOutOfService(h *record.Host) bool { return h.IsCordoned || h.Unapproved != nil }
-
-// DescribeUnapproved says why the host needs an approval, or returns "".
-func DescribeUnapproved(h *record.Host) string {
+// describeUnapproved says why the host needs an approval, or returns "".
+func (h *Host) describeUnapproved() string {
 	declared := h.Unapproved
 	if declared == nil {
 		return ""
 	}
 	return fmt.Sprintf("it declares %s, but is approved for %s; if the declaration is true, run `host approve %s`",
-		declaration{declared.Pool, declared.FailureDomain, declared.MemoryBytes, declared.CpuCount}, getApproved(h), h.Name)
+		declaration{declared.Pool, declared.FailureDomain, declared.MemoryBytes, declared.CpuCount}, getApproved(h.Host), h.Name)
 }

@@ -25,15 +25,15 @@ func LoadRevocations(group *writes.Group, records []*record.Revocation) *Revocat
 }
 
 // RecordCertificate remembers the newest certificate with which the host was admitted.
-func (r *Revocations) RecordCertificate(h *record.Host, certificate pki.CertificateID) {
+func (h *Host) RecordCertificate(certificate pki.CertificateID) {
 	if certificate.NotBeforeUnix >= h.CertificateNotBeforeUnix {
-		writes.Set(r.group, h, &h.CertificateSerialNumber, certificate.SerialNumber)
-		writes.Set(r.group, h, &h.CertificateNotBeforeUnix, certificate.NotBeforeUnix)
+		writes.Set(h.registry.config.Writes, h.Host, &h.CertificateSerialNumber, certificate.SerialNumber)
+		writes.Set(h.registry.config.Writes, h.Host, &h.CertificateNotBeforeUnix, certificate.NotBeforeUnix)
 	}
 }
 
-// RevokeHost revokes the certificates that the host has had until now.
-func (r *Revocations) RevokeHost(h *record.Host, now time.Time) {
+// revokeHost revokes the certificates that the host has had until now.
+func (r *Revocations) revokeHost(h *record.Host, now time.Time) {
 	identity := pki.Identity{Role: pki.RoleHost, Name: h.Name}
 	extended := r.byIdentity[identity].Extend(pki.CertificateID{SerialNumber: h.CertificateSerialNumber, NotBeforeUnix: h.CertificateNotBeforeUnix}, now)
 	r.byIdentity[identity] = extended

@@ -119,7 +119,7 @@ func (m *Manager) isInMaintenance(s *Store) bool {
 }
 
 func (m *Manager) isOutagePlanned(s *Store) bool {
-	return m.isInMaintenance(s) || m.config.IsMachineUnderMaintenance(s.Origin)
+	return m.isInMaintenance(s) || m.config.IsStoreRebooting(s.Name)
 }
 
 func (m *Manager) noteSessionStart(s *Store) {

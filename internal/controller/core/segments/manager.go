@@ -45,9 +45,12 @@ type Environment interface {
 	IsDiskUnusedSince(diskID uint64, grantNumber uint32) bool
 	// IsDiskDeleted reports whether there is proof that the disk was deleted.
 	IsDiskDeleted(diskID uint64) bool
-	IsMachineUnderMaintenance(machine *nodepb.Origin) bool
-	// IsMachineReleased reports whether the machine is safe to reboot, for however long it has been.
-	IsMachineReleased(machine *nodepb.Origin) bool
+	// IsStoreRebooting reports whether the store, if it is absent, is so for a planned reboot.
+	IsStoreRebooting(name string) bool
+	// IsStoreDown reports whether the store's machine may reboot at any time.
+	IsStoreDown(name string) bool
+	// NotifyStore follows each admission of s, in the write that saves it, and each disconnection.
+	NotifyStore(s *Store)
 	// RecordRefusal logs why a process under a store's name is refused, and shows it in the cluster's status.
 	RecordRefusal(name, cause string)
 }
@@ -79,9 +82,8 @@ type Manager struct {
 	config Config
 	counts Counts
 
-	disks           map[uint64]*Disk
-	stores          btree.Map[string, *Store]
-	storesByMachine map[string][]string
+	disks  map[uint64]*Disk
+	stores btree.Map[string, *Store]
 	// incarnations has the store of each current or former incarnation.
 	incarnations map[uint64]*Store
 	// storeOrder has the stores that can take a replica, least loaded first.
@@ -107,7 +109,7 @@ type Manager struct {
 func New(config Config, stores []*record.Store) *Manager {
 	config.DeadAfter = max(config.DeadAfter, reconnectTimeout)
 	m := &Manager{
-		config: config, disks: map[uint64]*Disk{}, storesByMachine: map[string][]string{},
+		config: config, disks: map[uint64]*Disk{},
 		incarnations: map[uint64]*Store{}, surveys: map[uint64]*Survey{}, orphanDiskIDs: map[uint64]bool{},
 		storeOrder:      btree.NewBTreeGOptions(isStorePreferred, btree.Options{NoLocks: true}),
 		healthCheckTime: config.GetTime(), waitLogTime: config.GetTime(),
@@ -124,9 +126,6 @@ func (m *Manager) GetCounts() Counts { return m.counts }
 
 // GetStores returns the index of the stores by name, which the caller must not change.
 func (m *Manager) GetStores() *btree.Map[string, *Store] { return &m.stores }
-
-// ListStoresOnMachine returns the names of the stores that last ran on machineID.
-func (m *Manager) ListStoresOnMachine(machineID string) []string { return m.storesByMachine[machineID] }
 
 // ReconcileNext handles one queued group or, after those, one store's commands.
 // It reports whether there was any.

@@ -141,7 +141,7 @@ func (m *Manager) extendMembers(members []*Store, isAllowed func(*Store) bool) [
 
 // mayStop reports whether the store, or its machine, was reported safe to stop.
 func (m *Manager) mayStop(s *Store) bool {
-	return m.isInMaintenance(s) || m.config.IsMachineReleased(s.Origin)
+	return m.isInMaintenance(s) || m.config.IsStoreDown(s.Name)
 }
 
 // chooseNewMembers returns the members of a new segment among the stores that hasSpace accepts. At most one may stop.

@@ -1,7 +1,6 @@
 package segments
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -84,7 +83,6 @@ func (m *Manager) addStore(value *record.Store) *Store {
 	if !s.IsConfirmedDown {
 		m.unreportedStores.Insert(s.Name)
 	}
-	m.setMachineID(s, s.MachineId)
 	for _, former := range s.FormerIncarnations {
 		m.incarnations[former.Position.GetIncarnation()] = s
 	}
@@ -102,15 +100,6 @@ func (m *Manager) GetOrAddStore(name string) *Store {
 		m.config.Writes.Create(s.Store)
 	}
 	return s
-}
-
-func (m *Manager) setMachineID(s *Store, machineID string) {
-	if names := m.storesByMachine[s.MachineId]; len(names) > 0 {
-		m.storesByMachine[s.MachineId] = slices.DeleteFunc(names, func(name string) bool { return name == s.Name })
-	}
-	if s.MachineId = machineID; machineID != "" {
-		m.storesByMachine[machineID] = append(m.storesByMachine[machineID], s.Name)
-	}
 }
 
 // ConnectStore answers a Hello. If it admits the sender, session replaces any earlier one.
@@ -142,10 +131,11 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	position.BootId, position.LogPosition = getBootID(hello), max(position.LogPosition, remembered.GetPosition().GetLogPosition())
 	s.checkRestoredBoot(position)
 	m.setIncarnation(s, position, hello.RecoveredPosition)
-	m.setMachineID(s, hello.MachineId)
+	s.edit().MachineId = hello.MachineId
 	s.edit().Address, s.edit().FailureDomain, s.edit().Features, s.edit().Origin = hello.Address, hello.FailureDomain, hello.Features, hello.Origin
 	s.session, s.refusal, s.reportedMountPoint, s.edit().IsConfirmedDown = session, "", hello.MountPoint, false
 	m.counts.ConnectedStores++
+	m.config.NotifyStore(s)
 	m.noteSessionStart(s)
 	m.checkMountPoint(s, hello.Segments)
 	m.noteReportedDirectory(s, remembered.GetPosition(), hello.Segments)
@@ -212,6 +202,7 @@ func (m *Manager) DisconnectStore(name string) {
 	s.session, s.outbox = 0, nil
 	s.orphans, s.lastOrphans = nil, s.orphans
 	m.counts.ConnectedStores--
+	m.config.NotifyStore(s)
 	m.noteSessionEnd(s)
 	m.updateStoreOrder(s, 0)
 	for _, r := range s.replicas {

@@ -1,4 +1,4 @@
-package core_test
+package machine_test
 
 import (
 	"testing"
@@ -16,23 +16,23 @@ import (
 	"drainless/internal/testing/simhost"
 )
 
-func TestSuccessorInheritsTheRebootThatAnEndedHookHasOrdered(t *testing.T) {
+func TestRenamedHostAwaitsTheRebootThatAnEndedHookHasOrdered(t *testing.T) {
 	for name, endReboot := range map[string]func(*coretest.Cluster, *simhost.Host){
-		"reboot": func(_ *coretest.Cluster, successor *simhost.Host) { successor.Reboot(0) },
-		"force": func(c *coretest.Cluster, successor *simhost.Host) {
-			coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{successor.Name}, Force: true})
+		"reboot": func(_ *coretest.Cluster, renamed *simhost.Host) { renamed.Reboot(0) },
+		"force": func(c *coretest.Cluster, renamed *simhost.Host) {
+			coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{renamed.Name}, Force: true})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := coretest.NewSharedCluster(t, 1, 4, 3)
 			c.CreateVM("vm", "host-3")
 			// Its kernel is older than the patch: only the agent's name changes.
-			successor := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
+			renamed := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
 			c.Sleep(time.Second)
 			c.EndHook(c.StartHook(), "")
 			c.Hosts[0].Kill()
 			c.Sleep(time.Second)
-			c.AddHostOnMachine(successor, c.Hosts[0].Origin)
+			c.AddHostOnMachine(renamed, c.Hosts[0].Origin)
 			for range 2 {
 				require.True(t, c.GetHost("renamed").IsCordoned)
 				coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "has not rebooted since")
@@ -40,7 +40,7 @@ func TestSuccessorInheritsTheRebootThatAnEndedHookHasOrdered(t *testing.T) {
 				c.RestartController(0)
 				c.Sleep(time.Second)
 			}
-			endReboot(c, successor)
+			endReboot(c, renamed)
 			c.Sleep(time.Second)
 			c.UncordonHosts("renamed")
 			c.CreateVM("other", "renamed")
@@ -48,21 +48,21 @@ func TestSuccessorInheritsTheRebootThatAnEndedHookHasOrdered(t *testing.T) {
 	}
 }
 
-func TestSuccessorInheritsTheRebootOfAHookThatEndsLater(t *testing.T) {
+func TestRenamedHostAwaitsTheRebootOfAHookThatEndsLater(t *testing.T) {
 	c := coretest.NewSharedCluster(t, 1, 2, 0)
 	claimID := c.StartHook()
 	c.Hosts[0].PowerOff()
 	c.Sleep(time.Second)
-	successor := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
-	c.AddHostOnMachine(successor, c.Hosts[0].Origin)
+	renamed := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
+	c.AddHostOnMachine(renamed, c.Hosts[0].Origin)
 	c.EndHook(claimID, "")
 	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "may be about to reboot")
-	successor.Reboot(time.Second)
+	renamed.Reboot(time.Second)
 	c.Sleep(2 * time.Second)
 	c.UncordonHosts("renamed")
 }
 
-func TestSuccessorThatBootsAfterTheHookIsInService(t *testing.T) {
+func TestRenamedHostThatBootsAfterTheHookIsInService(t *testing.T) {
 	c := coretest.NewSharedCluster(t, 1, 2, 0)
 	c.EndHook(c.StartHook(), "")
 	c.Hosts[0].PowerOff()
@@ -137,7 +137,7 @@ func TestRebootEndsTheReleaseOfAStoreNodeAfterItsWave(t *testing.T) {
 	}
 }
 
-func TestSuccessorInheritsTheWaitForAnAcknowledgement(t *testing.T) {
+func TestRenamedHostAwaitsTheAcknowledgement(t *testing.T) {
 	for _, isAborted := range []bool{false, true} {
 		c := coretest.NewSharedCluster(t, 1, 4, 3)
 		c.CreateVM("vm", "host-3")
@@ -151,9 +151,9 @@ func TestSuccessorInheritsTheWaitForAnAcknowledgement(t *testing.T) {
 		c.Sleep(time.Second)
 		c.AddHostOnMachine(c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8), c.Hosts[0].Origin)
 		require.True(t, c.GetHost("renamed").IsCordoned)
-		coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "`wave acknowledge renamed`")
+		coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"renamed"}}, codes.FailedPrecondition, "`wave acknowledge host-0`")
 		coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-		c.AcknowledgePatch("renamed")
+		c.AcknowledgePatch("host-0")
 		c.UncordonHosts("renamed")
 	}
 }
@@ -182,16 +182,16 @@ func crashDuringPatch(c *coretest.Cluster) {
 	c.Sleep(time.Second)
 }
 
-// requireInheritedWait expects the host name to guard the machine of store-0 until its own acknowledgement.
-func requireInheritedWait(c *coretest.Cluster, name string) {
+// requireWaitForPatch expects the host name and store-0 to count as down until the acknowledgement of host-0.
+func requireWaitForPatch(c *coretest.Cluster, name string) {
 	require.True(c.T, c.GetHost(name).IsCordoned)
-	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{name}}, codes.FailedPrecondition, "`wave acknowledge "+name+"`")
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{name}}, codes.FailedPrecondition, "`wave acknowledge host-0`")
 	coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-	c.AcknowledgePatch(name)
+	c.AcknowledgePatch("host-0")
 	c.UncordonHosts(name)
 }
 
-func TestAcknowledgementOfTheFormerNameEndsTheSuccessorsWait(t *testing.T) {
+func TestAcknowledgementOfTheFormerNameEndsTheWait(t *testing.T) {
 	c := coretest.NewSharedCluster(t, 1, 4, 3)
 	c.CreateVM("vm", "host-3")
 	crashDuringPatch(c)
@@ -201,7 +201,7 @@ func TestAcknowledgementOfTheFormerNameEndsTheSuccessorsWait(t *testing.T) {
 	c.UncordonHosts("renamed")
 }
 
-func TestReusedNameInheritsTheWaitForAnAcknowledgement(t *testing.T) {
+func TestReusedNameAwaitsTheAcknowledgement(t *testing.T) {
 	for _, isRemoved := range []bool{false, true} {
 		c := coretest.NewSharedCluster(t, 1, 5, 3)
 		c.CreateVM("vm", "host-3")
@@ -215,9 +215,9 @@ func TestReusedNameInheritsTheWaitForAnAcknowledgement(t *testing.T) {
 		reused.Origin = c.Hosts[0].Origin
 		reused.Start()
 		c.Sleep(2 * time.Second)
-		requireInheritedWait(c, reused.Name)
+		requireWaitForPatch(c, reused.Name)
 
-		// The record of host-0 still has the wait, which a return on the same machine must not inherit again.
+		// A return on the same machine starts no new wait.
 		reused.PowerOff()
 		c.Sleep(time.Second)
 		c.ConfirmDown(reused)
@@ -228,8 +228,9 @@ func TestReusedNameInheritsTheWaitForAnAcknowledgement(t *testing.T) {
 }
 
 // removeHostDuringPatch returns a cluster in which store-0 has returned after removeHost, while the patch of host-0 is not acknowledged.
-func removeHostDuringPatch(t *testing.T, removeHost func(*coretest.Cluster)) *coretest.Cluster {
+func removeHostDuringPatch(t *testing.T, isUpgraded bool, removeHost func(*coretest.Cluster)) *coretest.Cluster {
 	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	restartWithFormat(c, isUpgraded)
 	c.CreateVM("vm", "host-3")
 	crashDuringPatch(c)
 	c.SwitchStores(c.Stores[:1], nil)
@@ -244,7 +245,7 @@ func removeHostDuringPatch(t *testing.T, removeHost func(*coretest.Cluster)) *co
 }
 
 func TestHostIsNotRemovedBeforeItsPatchIsAcknowledged(t *testing.T) {
-	c := removeHostDuringPatch(t, func(c *coretest.Cluster) {
+	c := removeHostDuringPatch(t, true, func(c *coretest.Cluster) {
 		coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`wave acknowledge host-0`")
 	})
 	c.DrainHosts(1, "host-1")
@@ -256,7 +257,7 @@ func TestHostIsNotRemovedBeforeItsPatchIsAcknowledged(t *testing.T) {
 	c.WaitUntil("host-1 is safe", func() bool { return c.GetHost("host-1").IsSafeToReboot })
 }
 
-func TestPatchedMachineIsRefusedUnderTheNameOfADeadHostOfAWave(t *testing.T) {
+func TestPatchedMachineGetsNoVMUnderTheNameOfADeadHostOfAWave(t *testing.T) {
 	c := coretest.NewSharedCluster(t, 1, 5, 3)
 	dead := c.Hosts[4]
 	policy := coretest.NewHookPolicy(2)
@@ -267,29 +268,86 @@ func TestPatchedMachineIsRefusedUnderTheNameOfADeadHostOfAWave(t *testing.T) {
 	dead.PowerOff()
 	c.Sleep(2 * time.Second)
 	c.ConfirmDown(dead)
-	hello := &nodepb.HostHello{BootId: 7, Origin: c.Hosts[0].Origin, UptimeNs: int64(time.Second)}
-	_, err := c.Term.Core.AdmitHost(dead.Name, hello)
-	require.ErrorContains(t, err, "whose own patch has not ended")
+	dead.Origin = c.Hosts[0].Origin
+	dead.Start()
+	c.Sleep(time.Second)
+	c.AcknowledgePatch(dead.Name)
+	c.WaitForPhase(coretest.HostDone)
+	coretest.RequireRefusal(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: coretest.NewSpec("vm"), Host: dead.Name}, codes.FailedPrecondition, "cordoned")
 	c.AcknowledgePatch("host-0")
-	_, err = c.Term.Core.AdmitHost(dead.Name, hello)
-	require.NoError(t, err)
+	c.CreateVM("vm", dead.Name)
 }
 
-func TestRemovedHostPassesItsWaitForAnAcknowledgementOnce(t *testing.T) {
+func TestHostThatWasRemovedDuringItsPatchKeepsItsPermit(t *testing.T) {
 	// Release e5a5bb6 accepted this removal.
-	c := removeHostDuringPatch(t, func(c *coretest.Cluster) {
+	c := removeHostDuringPatch(t, false, func(c *coretest.Cluster) {
 		c.Etcd = c.EditRecords(func(value record.Record) {
 			if h, isHost := value.(*record.Host); isHost && h.Name == "host-0" {
 				h.IsRemoved = true
 			}
 		})
 	})
+	restartWithFormat(c, true)
 	renamed := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
 	c.AddHostOnMachine(renamed, c.Hosts[0].Origin)
-	requireInheritedWait(c, renamed.Name)
+	requireWaitForPatch(c, renamed.Name)
 
 	renamed.PowerOff()
 	c.RestartController(0)
 	c.AddHostOnMachine(c.World.AddHost("third", 32*coretest.VMMemoryBytes, 8), c.Hosts[0].Origin)
 	require.False(t, c.GetHost("third").IsCordoned)
+}
+
+// A reinstallation changes the machine's id, and here also the names of its nodes.
+func TestReinstalledMachineAwaitsThePatchThatMayStillRebootIt(t *testing.T) {
+	for name, endWait := range map[string]func(c *coretest.Cluster, reinstalled *simhost.Host){
+		"reboot": func(_ *coretest.Cluster, reinstalled *simhost.Host) { reinstalled.Reboot(time.Second) },
+		"approval": func(c *coretest.Cluster, reinstalled *simhost.Host) {
+			c.ApproveHosts(reinstalled.Name)
+			coretest.MustCall(c, (*core.Core).AddStore, &apiv1.AddStoreRequest{Name: "new-store"})
+		},
+		"return of the patched host": func(c *coretest.Cluster, _ *simhost.Host) { c.Hosts[0].Start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewSharedCluster(t, 1, 4, 3)
+			claimID := c.StartHook()
+			c.Hosts[0].PowerOff()
+			c.Stores[0].Kill()
+			c.Sleep(time.Second)
+			reinstalled, store := c.World.AddHost("new-host", 32*coretest.VMMemoryBytes, 8), c.World.AddStore("new-store", "")
+			store.Origin, c.Stores = &nodepb.Origin{MachineId: "new-id"}, append(c.Stores, store)
+			c.AddHostOnMachine(reinstalled, store.Origin)
+			c.CreateDisks(1)
+			c.EndHook(claimID, "")
+			drainID := c.DrainHosts(1, "host-1")
+			for range 2 {
+				c.Sleep(5 * time.Second)
+				require.Contains(t, c.GetHost("new-host").MaintenanceReason, "`host approve new-host`")
+				coretest.RequireRefusal(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: coretest.NewSpec("vm"), Host: "new-host"}, codes.FailedPrecondition, "cordoned")
+				require.Contains(t, c.GetHost("host-1").UnsafeReason, "needs store node store-1")
+				c.RestartController(0)
+			}
+			c.Sleep(time.Second)
+			endWait(c, reinstalled)
+			require.EqualValues(t, 1, c.WaitForDrain(drainID).EmptiedHostCount)
+			c.CreateVM("vm", "new-host")
+		})
+	}
+}
+
+func TestNewHostAwaitsNeitherADrainNorALaterPatch(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 3, 0)
+	c.WaitForDrain(c.DrainHosts(1, "host-1"))
+	c.AddHostOnMachine(c.World.AddHost("first", 32*coretest.VMMemoryBytes, 8), &nodepb.Origin{MachineId: "first"})
+	require.False(t, c.GetHost("first").IsCordoned)
+
+	claimID := c.StartHook()
+	c.AddHostOnMachine(c.World.AddHost("second", 32*coretest.VMMemoryBytes, 8), &nodepb.Origin{MachineId: "second"})
+	c.StartWave(coretest.NewHookPolicy(1), "host-2")
+	c.WaitUntil("host-2 is safe", func() bool { return c.GetHost("host-2").IsSafeToReboot })
+	require.True(t, c.GetHost("second").IsCordoned)
+	c.EndHook(claimID, "")
+	c.Hosts[0].Reboot(time.Second)
+	c.Sleep(2 * time.Second)
+	require.False(t, c.GetHost("second").IsCordoned)
 }

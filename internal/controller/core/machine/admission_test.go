@@ -1,4 +1,4 @@
-package core_test
+package machine_test
 
 import (
 	"fmt"
@@ -41,7 +41,7 @@ func TestNewBootNeedsTheSameMachineAndNoRemainingProcess(t *testing.T) {
 	} {
 		leader := coretest.LoadLeader(t, coretest.VerifyInsecurely, []record.Record{&record.Host{Name: "host", BootId: recordedBootID, HandoffAddress: address, Origin: test.recorded}})
 		answer := "admitted"
-		if check, err := leader.AdmitHost("host", &nodepb.HostHello{BootId: 2, HandoffAddress: test.address, Origin: test.current, BootCheck: test.check}); err != nil {
+		if check, err := leader.Machines.AdmitHost("host", &nodepb.HostHello{BootId: 2, HandoffAddress: test.address, Origin: test.current, BootCheck: test.check}); err != nil {
 			answer = err.Error()
 		} else if check != nil {
 			answer = fmt.Sprint("check ", check.RuntimeDirectory)

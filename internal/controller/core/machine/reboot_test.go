@@ -1,4 +1,4 @@
-package core_test
+package machine_test
 
 import (
 	"testing"

@@ -1,7 +1,8 @@
-package core_test
+package machine_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,15 +26,25 @@ func TestControllerMayStopOnlyIfTheOthersCanLead(t *testing.T) {
 		"an external etcd":              {nil, []string{"a", "b"}, nil, "^$"},
 		"the last on an external etcd":  {nil, []string{"a"}, nil, "until b or c is back"},
 	} {
-		c := coretest.NewCluster(t, 1, 0, 0)
-		c.Config.EtcdMembers, c.Term = test.etcdMembers, nil
-		c.StartController()
-		for _, controller := range all {
-			c.Term.Core.RegisterController(controller, controller+":1", &nodepb.Origin{MachineId: controller})
-			c.Term.Core.SetControllerHealth(controller, slices.Contains(test.healthy, controller))
+		c := coretest.NewSharedCluster(t, 1, len(all), 0)
+		c.Term.Core.Controllers.SetEtcdMembers(test.etcdMembers)
+		for index, controller := range all {
+			c.Term.Core.Controllers.Register(controller, controller+":1", c.Hosts[index].Origin)
+			c.Term.Core.Controllers.SetHealth(controller, slices.Contains(test.healthy, controller))
 		}
-		require.Regexp(t, test.cause, c.Term.Core.FindControllerOutageCause("a", test.down...), name)
+		for _, controller := range test.down {
+			c.WaitForDrain(c.DrainHosts(1, c.Hosts[slices.Index(all, controller)].Name))
+		}
+		c.DrainHosts(1, "host-0")
+		c.Sleep(time.Second)
+		require.Regexp(t, test.cause, c.GetHost("host-0").UnsafeReason, name)
 	}
+}
+
+// hasController reports whether the machine of host-0 counts as that of a controller.
+func hasController(c *coretest.Cluster) bool {
+	c.CordonHosts("host-0")
+	return strings.Contains(c.GetHost("host-0").UnsafeReason, "controller")
 }
 
 func TestClonesOfOneImageAreToldApartByTheirNetworkCards(t *testing.T) {
@@ -60,37 +71,37 @@ func TestClonesOfOneImageAreToldApartByTheirNetworkCards(t *testing.T) {
 
 func TestRetiredControllerIsOnNoMachine(t *testing.T) {
 	c := coretest.NewSharedCluster(t, 1, 2, 0)
-	c.Term.Core.SetEtcdMembers([]string{"a"})
-	c.Term.Core.RegisterController("retired", "retired:1", c.Hosts[0].Origin)
-	require.Empty(t, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
-	c.Term.Core.SetEtcdMembers([]string{"a", "retired"})
-	require.Equal(t, []string{"retired"}, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
+	c.Term.Core.Controllers.SetEtcdMembers([]string{"a"})
+	c.Term.Core.Controllers.Register("retired", "retired:1", c.Hosts[0].Origin)
+	require.False(t, hasController(c))
+	c.Term.Core.Controllers.SetEtcdMembers([]string{"a", "retired"})
+	require.True(t, hasController(c))
 }
 
 func TestRestoreRetiresAControllerOfAnExternalEtcdUntilItLinks(t *testing.T) {
 	c := coretest.NewSharedCluster(t, 1, 2, 0)
 	for range 2 {
-		c.Term.Core.RegisterController("retired", "retired:1", c.Hosts[0].Origin)
+		c.Term.Core.Controllers.Register("retired", "retired:1", c.Hosts[0].Origin)
 		c.Sleep(time.Second)
 		c.RestartController(0)
 		c.Sleep(time.Second)
-		require.Equal(t, []string{"retired"}, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
+		require.True(t, hasController(c))
 		c.RestoreEtcd(c.TakeMarkedBackup())
 		c.Sleep(time.Second)
-		require.Empty(t, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
+		require.False(t, hasController(c))
 	}
-	c.Term.Core.SetEtcdMembers([]string{"a", "retired"})
-	require.Equal(t, []string{"retired"}, c.Term.Core.ListControllersOnMachine(c.Hosts[0].Origin))
+	c.Term.Core.Controllers.SetEtcdMembers([]string{"a", "retired"})
+	require.True(t, hasController(c))
 }
 
 func TestFirstLeaderAfterARestoreOfAnExternalEtcdCanBeIsolated(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 0, 0)
 	for _, name := range []string{"a", "b"} {
-		c.Term.Core.RegisterController(name, name+":1", &nodepb.Origin{MachineId: name})
+		c.Term.Core.Controllers.Register(name, name+":1", &nodepb.Origin{MachineId: name})
 	}
 	c.Sleep(time.Second)
 	c.RestoreEtcd(c.TakeMarkedBackup())
 	c.Sleep(time.Second)
-	c.Term.Core.RegisterController("a", "a:1", &nodepb.Origin{MachineId: "a"})
+	c.Term.Core.Controllers.Register("a", "a:1", &nodepb.Origin{MachineId: "a"})
 	require.True(t, c.Term.Core.IsIsolated())
 }

@@ -1,4 +1,4 @@
-package core_test
+package machine_test
 
 import (
 	"slices"
@@ -170,10 +170,10 @@ func TestMachineThatIsRenamedDuringItsHookStaysReleased(t *testing.T) {
 	c.Sleep(time.Second)
 	require.NotContains(t, c.ListSafeHosts(), "host-1")
 	coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, "needs store node store-1")
-	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-4"}}, codes.FailedPrecondition, "its machine was host host-0")
+	coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-4"}}, codes.FailedPrecondition, "it has appeared while host-0 could reboot")
 }
 
-func TestHookDoesNotConcernSeveralConnectedHostsWithItsMachineID(t *testing.T) {
+func TestApprovalEndsTheWaitOfSeveralHostsWithOneMachineID(t *testing.T) {
 	c := coretest.NewSharedCluster(t, 1, 4, 0)
 	c.StartWave(coretest.NewHookPolicy(1), "host-0")
 	c.WaitForPhase(coretest.HostSafe)
@@ -185,7 +185,8 @@ func TestHookDoesNotConcernSeveralConnectedHostsWithItsMachineID(t *testing.T) {
 		added.Origin, c.Hosts = c.Hosts[0].Origin, append(c.Hosts, added)
 	}
 	c.Sleep(time.Second)
-	c.UncordonHosts("host-4", "host-5")
+	c.ApproveHosts("host-4", "host-5")
+	require.EqualValues(t, 1, c.Term.Core.GetClusterStatus().CordonedHostCount)
 }
 
 func TestDrainOfAMachineWithMostOfAQuorumNeedsAnOperator(t *testing.T) {
@@ -205,8 +206,8 @@ func TestDrainOfAMachineWithMostOfAQuorumNeedsAnOperator(t *testing.T) {
 		c.RestartController(0)
 		c.Sleep(time.Second)
 		for index, name := range c.Config.EtcdMembers {
-			c.Term.Core.RegisterController(name, name+":1", c.Hosts[index/2].Origin)
-			c.Term.Core.SetControllerHealth(name, true)
+			c.Term.Core.Controllers.Register(name, name+":1", c.Hosts[index/2].Origin)
+			c.Term.Core.Controllers.SetHealth(name, true)
 		}
 		drain := c.GetDrain(c.DrainHosts(1, "host-0"))
 		require.True(t, drain.NeedsOperator)

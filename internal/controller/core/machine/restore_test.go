@@ -1,0 +1,82 @@
+package machine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/coretest"
+)
+
+// A leader serves restored records only once an operator has confirmed that no patch runs. The permits that they have stay open even so.
+
+// requireRebootGuard requires that host-0 is out of service for its reboot, also under the next leader.
+func requireRebootGuard(c *coretest.Cluster) {
+	c.T.Helper()
+	for range 2 {
+		c.Sleep(time.Second)
+		require.True(c.T, c.GetHost("host-0").IsCordoned)
+		coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "may be about to reboot")
+		c.RestartController(0)
+	}
+	c.Sleep(time.Second)
+}
+
+func TestRestoreKeepsAnOpenHook(t *testing.T) {
+	coretest.RunWithBothRestores(t, 2, 3, func(t *testing.T, c *coretest.Cluster, takeBackup func() map[string][]byte) {
+		c.CreateVM("vm", "host-0")
+		claimID := c.StartHook()
+		c.Sleep(time.Second)
+		c.RestoreEtcd(takeBackup())
+		c.WaitForAgreement()
+		require.Equal(t, "host-1", c.CreateVM("new", "").Host)
+		c.Hosts[0].Reboot(0)
+		requireRebootGuard(c)
+
+		c.StartWave(coretest.NewHookPolicy(1), "host-0")
+		c.Sleep(5 * time.Second)
+		require.Empty(t, c.ClaimHosts(7), "the first hook is open")
+		c.EndHook(claimID, "")
+		c.Sleep(time.Second)
+		require.Empty(t, c.ClaimHosts(8), "the first hook may have ordered a reboot")
+		c.Hosts[0].Reboot(time.Second)
+		c.WaitForPhase(coretest.HostSafe)
+	})
+}
+
+func TestRestoreKeepsTheRebootOfAnEndedHook(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.EndHook(c.StartHook(), "")
+	c.Sleep(time.Second)
+	c.RestoreEtcd(c.TakeMarkedBackup())
+	requireRebootGuard(c)
+	c.Hosts[0].Reboot(0)
+	c.Sleep(time.Second)
+	c.UncordonHosts("host-0")
+	c.CreateVM("vm", "host-0")
+}
+
+func TestRestoreKeepsOnlyThePermittedMachineOfAQuorumOutOfService(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-3")
+	names := []string{"host-0", "host-1", "host-2"}
+	policy := coretest.NewHookPolicy(3)
+	policy.FirstStageHostCount = 3
+	c.StartWave(policy, names...)
+	c.Sleep(2 * time.Second)
+	safeNames := c.ListSafeHosts()
+	require.Equal(t, []string{"host-0"}, safeNames)
+	c.Hosts[0].Kill()
+	c.RestoreEtcd(c.TakeMarkedBackup())
+	c.Sleep(5 * time.Second)
+	for _, name := range names {
+		require.Equal(t, name == "host-0", c.GetHost(name).IsCordoned, name)
+	}
+	c.DrainHosts(1, "host-1")
+	c.Sleep(time.Minute)
+	require.Empty(t, c.ListSafeHosts())
+}
