@@ -125,6 +125,7 @@ func (w *world) requestRecovery(request *apiv1.RecoverDiskRequest) (plan *apiv1.
 				plan = result
 			} else if err != nil {
 				w.recordEvent("the recovery is refused: %v", err)
+				w.followAbandonRemedy(err.Error())
 			}
 			return isReady || err != nil
 		})

@@ -247,7 +247,11 @@ func (w *world) giveUpStoresAfterRestore() {
 		})
 		w.abandonStore(node.Name)
 	}
-	if match := abandonRemedy.FindStringSubmatch(w.findVM().GetReason()); match != nil {
+	w.followAbandonRemedy(w.findVM().GetReason())
+}
+
+func (w *world) followAbandonRemedy(message string) {
+	if match := abandonRemedy.FindStringSubmatch(message); match != nil {
 		w.abandonStore(match[1])
 	}
 }
