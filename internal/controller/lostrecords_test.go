@@ -310,9 +310,9 @@ func TestOnlyOutdatedRecordsAreMarkedWhenConfirmed(t *testing.T) {
 	restore()
 	single.start()
 	c.confirmRecords(awaitingConfirmation)
-	requireWaveState(apiv1.WaveState_WAVE_STATE_HALTED)
+	requireWaveState(apiv1.WaveState_WAVE_STATE_ABORTED)
 	single.restartWithMembers(single)
-	requireWaveState(apiv1.WaveState_WAVE_STATE_HALTED)
+	requireWaveState(apiv1.WaveState_WAVE_STATE_ABORTED)
 }
 
 func TestEmptyRecordsAreSavedOnlyOnceTheStoreNodesCouldHaveReported(t *testing.T) {

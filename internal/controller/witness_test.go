@@ -148,7 +148,7 @@ func TestRevokedHostCannotDisproveTheRecords(t *testing.T) {
 
 	// Records without a disk or a VM close as soon as a node of the cluster reports one.
 	stream, disconnect := sendHello(&nodepb.CopyReport{VmId: 1, GrantNumber: 1})
-	defer disconnect()
+	defer func() { require.NoError(t, disconnect()) }()
 	require.ErrorContains(t, getError(stream.Recv()), "revoked")
 	records := c.getRecords()
 	require.Equal(t, apiv1.RecordsState_RECORDS_STATE_OPEN, records.State)

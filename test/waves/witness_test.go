@@ -41,7 +41,7 @@ func TestNoSingleFailureOrFullRestartNeedsAnOperator(t *testing.T) {
 	c.waitForWitnesses()
 	generation, wave := c.GetStatus().Reconciliation.Generation, c.startWave(2, "")
 	// Each list runs while one host is being patched.
-	faults := [][]string{{"leader", "leader empty", "follower empty"}, {"store-0", "store-1 empty"}}
+	faults := [][]string{{"leader", "leader empty", "follower", "follower empty"}, {"store-0", "store-1 empty", "host-2"}}
 	for _, hostFaults := range faults {
 		started := c.waitForHook()
 		for _, fault := range hostFaults {

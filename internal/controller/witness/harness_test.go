@@ -115,7 +115,7 @@ func (c *cluster) wipeStore(s *storeNode) {
 
 func (c *cluster) writeRecord() {
 	c.lastWriteID++
-	c.etcd.writeIDs = append(c.etcd.writeIDs[:len(c.etcd.writeIDs):len(c.etcd.writeIDs)], c.lastWriteID)
+	c.etcd.writeIDs = append(slices.Clip(c.etcd.writeIDs), c.lastWriteID)
 	c.commitChanges(record.Encode(&record.Disk{Name: "disk"}))
 }
 
