@@ -48,6 +48,8 @@ type session struct {
 
 // segmentSession is the state of one segment in one session.
 type segmentSession struct {
+	// watermarkTime is when the watermark last rose.
+	watermarkTime time.Duration
 	// reportedDownSlots has the members that were unreachable at the start, or at the latest reportDownSlots.
 	reportedDownSlots slotSet
 	// recentSlots has the members that have answered a read or a write since the latest refreshFences.
@@ -234,7 +236,9 @@ func (s *session) retryOperations(now time.Duration) {
 		if !op.deferred.has(slot) || op.kind != wire.KindWrite || op.segment.members[slot].refusal.reason != StallNoSpace {
 			return op.deferred.has(slot)
 		}
-		if op.sendTime != now && now-op.sendTime < min(op.sendTime-op.startTime, maxFullRetryDelay) {
+		state := &s.segments[op.segment.index]
+		hasBecomeExempt := op.sendTime < state.watermarkTime && op.sequence <= state.watermark.Sequence+wire.ExemptWriteCount
+		if !hasBecomeExempt && op.sendTime != now && now-op.sendTime < min(op.sendTime-op.startTime, maxFullRetryDelay) {
 			a.armDeadline(&a.retryDeadline, retryDelay)
 			return false
 		}

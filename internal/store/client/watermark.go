@@ -19,7 +19,7 @@ func (s *session) advanceWatermark(state *segmentSession) {
 	if !s.isReplayEnded || state.recovery != nil || watermark.Sequence < state.replaySequence || watermark == state.watermark {
 		return
 	}
-	state.watermark, state.watermarkSent = watermark, 0
+	state.watermark, state.watermarkSent, state.watermarkTime = watermark, 0, s.now
 	s.attachment.armDeadline(&s.watermarkDeadline, watermarkDelay)
 }
 

@@ -31,9 +31,9 @@ const (
 	// RecoveryAllowanceBlockCount lets a node that is full for another reason recover a disk.
 	RecoveryAllowanceBlockCount = 256
 
-	// exemptWriteCount is the number of writes above a segment's watermark that need no recovery
+	// ExemptWriteCount is the number of writes above a segment's watermark that need no recovery
 	// reserve, and may overwrite at any usage. They let the watermark advance, which frees space.
-	exemptWriteCount = 4
+	ExemptWriteCount = 4
 	// checkpointCopyCount is the current checkpoint and the two of the data reserve.
 	checkpointCopyCount = 3
 )
@@ -124,12 +124,12 @@ func (e *Engine) hasRecoveryReserve(write *Write, limitPercent uint64) bool {
 	return e.isWithinLimit(len(write.Data)+(vdisk.ReplicaCount-1)*unsettledBytes, limitPercent)
 }
 
-// isExempt reports whether version is at most exemptWriteCount writes above the watermark.
+// isExempt reports whether version is at most ExemptWriteCount writes above the watermark.
 func (s *segment) isExempt(version vdisk.Version) bool {
 	if version.Epoch > s.watermark.Epoch {
-		return version.Sequence <= exemptWriteCount
+		return version.Sequence <= ExemptWriteCount
 	}
-	return version.Epoch < s.watermark.Epoch || version.Sequence <= s.watermark.Sequence+exemptWriteCount
+	return version.Epoch < s.watermark.Epoch || version.Sequence <= s.watermark.Sequence+ExemptWriteCount
 }
 
 // checkDataLimit returns an error that wraps ErrFull if a write with data must wait.

@@ -11,6 +11,7 @@ import (
 
 func (s *segment) fillCollectReply(reply, request *wire.Message) {
 	const _ = uint(engine.RecoveryAllowanceBlockCount - wire.RecoveryAllowanceBlockCount)
+	const _ = uint(engine.ExemptWriteCount - wire.ExemptWriteCount)
 	reply.Body = s.describeUnsettled(request.Flags&wire.FlagZeroExtents != 0)
 	reply.BlockCount = uint32(min(s.node.engine.GetRecoveryBlockCount()+1, math.MaxUint32))
 }

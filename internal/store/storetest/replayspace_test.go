@@ -11,6 +11,7 @@ import (
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/storetest"
+	"drainless/internal/store/wire"
 )
 
 const (
@@ -151,4 +152,25 @@ func TestInterruptedRecoveriesDoNotFillTheNodes(t *testing.T) {
 	require.Less(t, 100*statistics.UsedBytes/statistics.CapacityBytes, uint64(80))
 	f.startWithoutEndingReplay(o, vdisk.StartRecovery)
 	require.Equal(t, []value{2}, f.read(o, 0, 1))
+}
+
+// Above the limit of the backlog, a node accepts only the first writes above the watermark.
+func TestRefusedWritesAreRepeatedAsSoonAsTheWatermarkAdmitsThem(t *testing.T) {
+	const writeCount = 40 * wire.ExemptWriteCount
+	f, o := newFilledFixture(t, 87)
+	for _, node := range f.Nodes {
+		node.FileSystem.SetCapacity(replayCapacityBytes * 94 / 100)
+	}
+	f.write(o, 0, 1)
+	stopHolding := f.holdWriteReplies(o)
+	var writes []*vdisk.Request
+	for index := range uint64(writeCount) {
+		writes = append(writes, f.submit(o, newWrite(index*replayWriteBlocks, replayWriteBlocks, 2)))
+	}
+	f.RunFor(time.Second)
+	stopHolding()
+	f.releaseAll()
+	startTime := f.Now()
+	f.waitFor(writes...)
+	require.Less(t, f.Now()-startTime, 8*time.Second, "virtual time")
 }

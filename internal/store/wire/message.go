@@ -127,6 +127,9 @@ const (
 // RecoveryAllowanceBlockCount is the number of blocks that a node, however full, lets one recovery add to a segment.
 const RecoveryAllowanceBlockCount = 256
 
+// ExemptWriteCount is the number of writes above a segment's watermark for which a node reserves no space for a recovery.
+const ExemptWriteCount = 4
+
 // Flags modify a message.
 type Flags uint8
 
