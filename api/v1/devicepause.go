@@ -30,6 +30,6 @@ func (x *VmSpec) CheckDevicePause(maxPause time.Duration) error {
 	if estimate <= max(maxPause, maxUncheckedDevicePause) {
 		return nil
 	}
-	return fmt.Errorf("QEMU would pause the guest for about %s to stop and start its %d disks with %d queues in all; accept that pause with 'vm migrate %s --max-pause %s', or the same flag of a drain or wave",
+	return fmt.Errorf("QEMU would pause the guest for about %s to stop and start its %d disks with %d queues in all; accept that pause with 'vm migrate %s --max-pause %s', or the same flag of 'vm update', a drain or a wave",
 		estimate.Round(time.Millisecond), len(x.Disks), int64(queueCount), x.Name, (4 * estimate).Round(maxUncheckedDevicePause))
 }

@@ -135,6 +135,10 @@ type Vm struct {
 	LastHost string `protobuf:"bytes,11,opt,name=last_host,json=lastHost,proto3" json:"last_host,omitempty"`
 	// It is cold-started whenever it is lost.
 	AutoRestart bool `protobuf:"varint,12,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	// At most 32. A key has up to 63 letters, digits and "._/-", and a value up to 256 bytes.
+	Labels map[string]string `protobuf:"bytes,130,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If it is not zero, it replaces HandoffOptions.max_pause_ns of a drain or wave, and is the default of MigrateVm.
+	MaxPauseNs int64 `protobuf:"varint,131,opt,name=max_pause_ns,json=maxPauseNs,proto3" json:"max_pause_ns,omitempty"`
 	// A bound on HandoffOptions.max_throttle for all of its migrations.
 	MaxThrottle   *float64 `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -255,6 +259,20 @@ func (x *Vm) GetAutoRestart() bool {
 	return false
 }
 
+func (x *Vm) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Vm) GetMaxPauseNs() int64 {
+	if x != nil {
+		return x.MaxPauseNs
+	}
+	return 0
+}
+
 func (x *Vm) GetMaxThrottle() float64 {
 	if x != nil && x.MaxThrottle != nil {
 		return *x.MaxThrottle
@@ -272,9 +290,12 @@ type CreateVmRequest struct {
 	// Empty lets the controller choose.
 	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// Return once the guest runs, or with ABORTED once the start has failed.
-	Wait          bool     `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
-	AutoRestart   bool     `protobuf:"varint,5,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
-	MaxThrottle   *float64 `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
+	Wait        bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	AutoRestart bool `protobuf:"varint,5,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	// As in Vm.
+	Labels        map[string]string `protobuf:"bytes,130,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	MaxPauseNs    int64             `protobuf:"varint,131,opt,name=max_pause_ns,json=maxPauseNs,proto3" json:"max_pause_ns,omitempty"`
+	MaxThrottle   *float64          `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +365,20 @@ func (x *CreateVmRequest) GetAutoRestart() bool {
 	return false
 }
 
+func (x *CreateVmRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *CreateVmRequest) GetMaxPauseNs() int64 {
+	if x != nil {
+		return x.MaxPauseNs
+	}
+	return 0
+}
+
 func (x *CreateVmRequest) GetMaxThrottle() float64 {
 	if x != nil && x.MaxThrottle != nil {
 		return *x.MaxThrottle
@@ -353,11 +388,21 @@ func (x *CreateVmRequest) GetMaxThrottle() float64 {
 
 // UpdateVmRequest changes the settings that are present.
 type UpdateVmRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	AutoRestart   *bool                  `protobuf:"varint,3,opt,name=auto_restart,json=autoRestart,proto3,oneof" json:"auto_restart,omitempty"`
-	MaxThrottle   *float64               `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RequestId   uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	AutoRestart *bool                  `protobuf:"varint,3,opt,name=auto_restart,json=autoRestart,proto3,oneof" json:"auto_restart,omitempty"`
+	// These are added or replaced, after removed_labels are removed by key.
+	Labels        map[string]string `protobuf:"bytes,130,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemovedLabels []string          `protobuf:"bytes,131,rep,name=removed_labels,json=removedLabels,proto3" json:"removed_labels,omitempty"`
+	MaxPauseNs    *int64            `protobuf:"varint,132,opt,name=max_pause_ns,json=maxPauseNs,proto3,oneof" json:"max_pause_ns,omitempty"`
+	// A running VM stays on its host until its next move.
+	Pool  *string `protobuf:"bytes,133,opt,name=pool,proto3,oneof" json:"pool,omitempty"`
+	Group *string `protobuf:"bytes,134,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// Only for a stopped VM.
+	MemoryBytes   *uint64  `protobuf:"varint,135,opt,name=memory_bytes,json=memoryBytes,proto3,oneof" json:"memory_bytes,omitempty"`
+	VcpuCount     *uint32  `protobuf:"varint,136,opt,name=vcpu_count,json=vcpuCount,proto3,oneof" json:"vcpu_count,omitempty"`
+	MaxThrottle   *float64 `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +458,55 @@ func (x *UpdateVmRequest) GetAutoRestart() bool {
 	return false
 }
 
+func (x *UpdateVmRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *UpdateVmRequest) GetRemovedLabels() []string {
+	if x != nil {
+		return x.RemovedLabels
+	}
+	return nil
+}
+
+func (x *UpdateVmRequest) GetMaxPauseNs() int64 {
+	if x != nil && x.MaxPauseNs != nil {
+		return *x.MaxPauseNs
+	}
+	return 0
+}
+
+func (x *UpdateVmRequest) GetPool() string {
+	if x != nil && x.Pool != nil {
+		return *x.Pool
+	}
+	return ""
+}
+
+func (x *UpdateVmRequest) GetGroup() string {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return ""
+}
+
+func (x *UpdateVmRequest) GetMemoryBytes() uint64 {
+	if x != nil && x.MemoryBytes != nil {
+		return *x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *UpdateVmRequest) GetVcpuCount() uint32 {
+	if x != nil && x.VcpuCount != nil {
+		return *x.VcpuCount
+	}
+	return 0
+}
+
 func (x *UpdateVmRequest) GetMaxThrottle() float64 {
 	if x != nil && x.MaxThrottle != nil {
 		return *x.MaxThrottle
@@ -430,7 +524,9 @@ type ListVmsRequest struct {
 	// Only VMs with this Vm.last_host.
 	LastHost string `protobuf:"bytes,5,opt,name=last_host,json=lastHost,proto3" json:"last_host,omitempty"`
 	// Only VMs that are lost, and last ran on a host that this wave has touched.
-	LostInWaveId  uint64 `protobuf:"fixed64,6,opt,name=lost_in_wave_id,json=lostInWaveId,proto3" json:"lost_in_wave_id,omitempty"`
+	LostInWaveId uint64 `protobuf:"fixed64,6,opt,name=lost_in_wave_id,json=lostInWaveId,proto3" json:"lost_in_wave_id,omitempty"`
+	// Only VMs with all of these labels.
+	Labels        map[string]string `protobuf:"bytes,130,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +601,13 @@ func (x *ListVmsRequest) GetLostInWaveId() uint64 {
 		return x.LostInWaveId
 	}
 	return 0
+}
+
+func (x *ListVmsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type ListVmsResponse struct {
@@ -1093,7 +1196,7 @@ var File_api_v1_vm_proto protoreflect.FileDescriptor
 
 const file_api_v1_vm_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/v1/vm.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x16api/v1/migration.proto\x1a\x11api/v1/page.proto\x1a\x12api/v1/types.proto\"\xd9\x03\n" +
+	"\x0fapi/v1/vm.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x16api/v1/migration.proto\x1a\x11api/v1/page.proto\x1a\x12api/v1/types.proto\"\xee\x04\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.drainless.v1.VmStateR\x05state\x12\x12\n" +
@@ -1107,26 +1210,55 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x0ecreate_unix_ns\x18\n" +
 	" \x01(\x03R\fcreateUnixNs\x12\x1b\n" +
 	"\tlast_host\x18\v \x01(\tR\blastHost\x12!\n" +
-	"\fauto_restart\x18\f \x01(\bR\vautoRestart\x12&\n" +
-	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01B\x0f\n" +
-	"\r_max_throttle\"\xde\x01\n" +
+	"\fauto_restart\x18\f \x01(\bR\vautoRestart\x125\n" +
+	"\x06labels\x18\x82\x01 \x03(\v2\x1c.drainless.v1.Vm.LabelsEntryR\x06labels\x12!\n" +
+	"\fmax_pause_ns\x18\x83\x01 \x01(\x03R\n" +
+	"maxPauseNs\x12&\n" +
+	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
+	"\r_max_throttle\"\x80\x03\n" +
 	"\x0fCreateVmRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12(\n" +
 	"\x04spec\x18\x02 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12!\n" +
-	"\fauto_restart\x18\x05 \x01(\bR\vautoRestart\x12&\n" +
-	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01B\x0f\n" +
-	"\r_max_throttle\"\xb6\x01\n" +
+	"\fauto_restart\x18\x05 \x01(\bR\vautoRestart\x12B\n" +
+	"\x06labels\x18\x82\x01 \x03(\v2).drainless.v1.CreateVmRequest.LabelsEntryR\x06labels\x12!\n" +
+	"\fmax_pause_ns\x18\x83\x01 \x01(\x03R\n" +
+	"maxPauseNs\x12&\n" +
+	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
+	"\r_max_throttle\"\xcd\x04\n" +
 	"\x0fUpdateVmRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
-	"\fauto_restart\x18\x03 \x01(\bH\x00R\vautoRestart\x88\x01\x01\x12&\n" +
-	"\fmax_throttle\x18x \x01(\x01H\x01R\vmaxThrottle\x88\x01\x01B\x0f\n" +
+	"\fauto_restart\x18\x03 \x01(\bH\x00R\vautoRestart\x88\x01\x01\x12B\n" +
+	"\x06labels\x18\x82\x01 \x03(\v2).drainless.v1.UpdateVmRequest.LabelsEntryR\x06labels\x12&\n" +
+	"\x0eremoved_labels\x18\x83\x01 \x03(\tR\rremovedLabels\x12&\n" +
+	"\fmax_pause_ns\x18\x84\x01 \x01(\x03H\x01R\n" +
+	"maxPauseNs\x88\x01\x01\x12\x18\n" +
+	"\x04pool\x18\x85\x01 \x01(\tH\x02R\x04pool\x88\x01\x01\x12\x1a\n" +
+	"\x05group\x18\x86\x01 \x01(\tH\x03R\x05group\x88\x01\x01\x12'\n" +
+	"\fmemory_bytes\x18\x87\x01 \x01(\x04H\x04R\vmemoryBytes\x88\x01\x01\x12#\n" +
+	"\n" +
+	"vcpu_count\x18\x88\x01 \x01(\rH\x05R\tvcpuCount\x88\x01\x01\x12&\n" +
+	"\fmax_throttle\x18x \x01(\x01H\x06R\vmaxThrottle\x88\x01\x01\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
 	"\r_auto_restartB\x0f\n" +
-	"\r_max_throttle\"\xe0\x01\n" +
+	"\r_max_pause_nsB\a\n" +
+	"\x05_poolB\b\n" +
+	"\x06_groupB\x0f\n" +
+	"\r_memory_bytesB\r\n" +
+	"\v_vcpu_countB\x0f\n" +
+	"\r_max_throttle\"\xde\x02\n" +
 	"\x0eListVmsRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
 	"\vname_prefix\x18\x02 \x01(\tR\n" +
@@ -1134,7 +1266,11 @@ const file_api_v1_vm_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12-\n" +
 	"\x06states\x18\x04 \x03(\x0e2\x15.drainless.v1.VmStateR\x06states\x12\x1b\n" +
 	"\tlast_host\x18\x05 \x01(\tR\blastHost\x12%\n" +
-	"\x0flost_in_wave_id\x18\x06 \x01(\x06R\flostInWaveId\"]\n" +
+	"\x0flost_in_wave_id\x18\x06 \x01(\x06R\flostInWaveId\x12A\n" +
+	"\x06labels\x18\x82\x01 \x03(\v2(.drainless.v1.ListVmsRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"]\n" +
 	"\x0fListVmsResponse\x12\"\n" +
 	"\x03vms\x18\x01 \x03(\v2\x10.drainless.v1.VmR\x03vms\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\"\n" +
@@ -1209,7 +1345,7 @@ func file_api_v1_vm_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_vm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_v1_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_v1_vm_proto_goTypes = []any{
 	(VmState)(0),                // 0: drainless.v1.VmState
 	(*Vm)(nil),                  // 1: drainless.v1.Vm
@@ -1225,28 +1361,36 @@ var file_api_v1_vm_proto_goTypes = []any{
 	(*DeleteVmRequest)(nil),     // 11: drainless.v1.DeleteVmRequest
 	(*DeleteVmResponse)(nil),    // 12: drainless.v1.DeleteVmResponse
 	(*ControlGuestRequest)(nil), // 13: drainless.v1.ControlGuestRequest
-	(*VmSpec)(nil),              // 14: drainless.v1.VmSpec
-	(*Page)(nil),                // 15: drainless.v1.Page
-	(*HandoffOptions)(nil),      // 16: drainless.v1.HandoffOptions
-	(*Migration)(nil),           // 17: drainless.v1.Migration
-	(GuestAction)(0),            // 18: drainless.v1.GuestAction
+	nil,                         // 14: drainless.v1.Vm.LabelsEntry
+	nil,                         // 15: drainless.v1.CreateVmRequest.LabelsEntry
+	nil,                         // 16: drainless.v1.UpdateVmRequest.LabelsEntry
+	nil,                         // 17: drainless.v1.ListVmsRequest.LabelsEntry
+	(*VmSpec)(nil),              // 18: drainless.v1.VmSpec
+	(*Page)(nil),                // 19: drainless.v1.Page
+	(*HandoffOptions)(nil),      // 20: drainless.v1.HandoffOptions
+	(*Migration)(nil),           // 21: drainless.v1.Migration
+	(GuestAction)(0),            // 22: drainless.v1.GuestAction
 }
 var file_api_v1_vm_proto_depIdxs = []int32{
-	14, // 0: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	18, // 0: drainless.v1.Vm.spec:type_name -> drainless.v1.VmSpec
 	0,  // 1: drainless.v1.Vm.state:type_name -> drainless.v1.VmState
-	14, // 2: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
-	15, // 3: drainless.v1.ListVmsRequest.page:type_name -> drainless.v1.Page
-	0,  // 4: drainless.v1.ListVmsRequest.states:type_name -> drainless.v1.VmState
-	1,  // 5: drainless.v1.ListVmsResponse.vms:type_name -> drainless.v1.Vm
-	16, // 6: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
-	1,  // 7: drainless.v1.MigrateVmResponse.vm:type_name -> drainless.v1.Vm
-	17, // 8: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
-	18, // 9: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 2: drainless.v1.Vm.labels:type_name -> drainless.v1.Vm.LabelsEntry
+	18, // 3: drainless.v1.CreateVmRequest.spec:type_name -> drainless.v1.VmSpec
+	15, // 4: drainless.v1.CreateVmRequest.labels:type_name -> drainless.v1.CreateVmRequest.LabelsEntry
+	16, // 5: drainless.v1.UpdateVmRequest.labels:type_name -> drainless.v1.UpdateVmRequest.LabelsEntry
+	19, // 6: drainless.v1.ListVmsRequest.page:type_name -> drainless.v1.Page
+	0,  // 7: drainless.v1.ListVmsRequest.states:type_name -> drainless.v1.VmState
+	17, // 8: drainless.v1.ListVmsRequest.labels:type_name -> drainless.v1.ListVmsRequest.LabelsEntry
+	1,  // 9: drainless.v1.ListVmsResponse.vms:type_name -> drainless.v1.Vm
+	20, // 10: drainless.v1.MigrateVmRequest.options:type_name -> drainless.v1.HandoffOptions
+	1,  // 11: drainless.v1.MigrateVmResponse.vm:type_name -> drainless.v1.Vm
+	21, // 12: drainless.v1.MigrateVmResponse.attempts:type_name -> drainless.v1.Migration
+	22, // 13: drainless.v1.ControlGuestRequest.action:type_name -> drainless.v1.GuestAction
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_vm_proto_init() }
@@ -1267,7 +1411,7 @@ func file_api_v1_vm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_vm_proto_rawDesc), len(file_api_v1_vm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

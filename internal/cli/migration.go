@@ -25,11 +25,23 @@ func newMigrationListCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.OnlyOpen, "open", false, "only the attempts that have not ended")
 	states := command.Flags().StringSlice("state", nil, "only attempts in these states, such as in_doubt,unresolvable")
 	limit := command.Flags().Uint32("limit", 100, "number of attempts; 0 lists all")
-	command.PreRunE = func(*cobra.Command, []string) (err error) {
+	waveID := command.Flags().String("wave", "", "only the attempts of the wave or drain with this id, and what each has cost its guest")
+	var labels labelsValue
+	command.Flags().Var(&labels, "label", "only the attempts of the VMs with this label; repeatable")
+	command.PreRunE = func(command *cobra.Command, _ []string) (err error) {
+		if command.Flags().Changed("wave") {
+			if request.DrainId, err = parseID(*waveID, "wave"); err != nil {
+				return err
+			}
+		}
 		request.States, err = parseEnums[apiv1.MigrationState]("state", *states...)
 		return err
 	}
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
+		filterByLabels, err := newLabelFilter(command.Context(), client, labels)
+		if err != nil {
+			return err
+		}
 		var migrations []*apiv1.Migration
 		for request.Page = (&apiv1.Page{}); ; {
 			if *limit > 0 {
@@ -39,7 +51,7 @@ func newMigrationListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			migrations = append(migrations, response.Migrations...)
+			migrations = append(migrations, filterByLabels(response.Migrations)...)
 			if request.Page.Token = response.NextPageToken; request.Page.Token == "" {
 				break
 			}
@@ -50,13 +62,18 @@ func newMigrationListCommand() *cobra.Command {
 		}
 		slices.Reverse(migrations)
 		header := []string{"ID", "VM", "SOURCE", "DESTINATION", "STATE", "PAUSE", "CARRIED", "STARTED"}
+		if request.DrainId != 0 {
+			header = append(header, impactHeader...)
+		}
 		return printList(command, migrations, header, func(migration *apiv1.Migration) []any {
 			var pause, carried any = "", ""
 			if metrics := migration.GetResult().GetMetrics(); metrics.GetPauseNs() > 0 {
 				pause, carried = formatNanoseconds(metrics.PauseNs), metrics.CarriedRequestCount
 			}
-			return []any{formatID(migration.Id), migration.VmName, migration.Source, migration.Destination,
-				formatEnum(migration.State), pause, carried, formatUnixTime(migration.StartUnixNs)}
+			var impact vmImpact
+			impact.addAttempt(migration)
+			return append([]any{formatID(migration.Id), migration.VmName, migration.Source, migration.Destination,
+				formatEnum(migration.State), pause, carried, formatUnixTime(migration.StartUnixNs)}, impact.formatCells()...)[:len(header)]
 		})
 	})
 }

@@ -30,6 +30,8 @@ func newVMCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Host, "host", "", "host of the VM (default: the controller's choice)")
 	command.Flags().BoolVar(&request.AutoRestart, autoRestartFlag, false, autoRestartUsage)
 	bindMaxThrottleFlag(command.Flags(), &request.MaxThrottle)
+	command.Flags().Var((*labelsValue)(&request.Labels), "label", "label by which lists and reports select the VM; repeatable")
+	command.Flags().Var((*DurationValue)(&request.MaxPauseNs), "max-pause", vmMaxPauseUsage)
 	noWait := bindNoWaitFlag(command.Flags())
 	command.PreRunE = func(_ *cobra.Command, arguments []string) (err error) {
 		request.Spec, err = specFlags.buildSpec(arguments[0])
@@ -49,6 +51,7 @@ func newVMListCommand() *cobra.Command {
 	request := &apiv1.ListVmsRequest{}
 	command.Flags().StringVar(&request.NamePrefix, "prefix", "", "only VMs whose name starts with this")
 	command.Flags().StringVar(&request.Host, "host", "", "only the VMs on this host")
+	command.Flags().Var((*labelsValue)(&request.Labels), "label", "only the VMs with this label; repeatable")
 	states := command.Flags().StringSlice("state", nil, "only VMs in these states, such as paused,lost")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		request.States, err = parseEnums[apiv1.VmState]("state", *states...)
@@ -110,6 +113,12 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	fields.addField("Memory", formatBytes(vm.Spec.MemoryBytes))
 	fields.addField("vCPUs", vm.Spec.VcpuCount)
 	addNICFields(&fields, vm.Spec.Nics)
+	fields.addField("Pool", vm.Spec.Pool)
+	fields.addField("Group", vm.Spec.Group)
+	fields.addField("Labels", formatLabelList(vm.Labels))
+	if vm.MaxPauseNs > 0 {
+		fields.addField("Maximum pause", time.Duration(vm.MaxPauseNs))
+	}
 	fields.addField("Automatic restart", formatYesOrNo(vm.AutoRestart))
 	fields.addField("Max throttle", percentValue{&vm.MaxThrottle}.String())
 	fields.addField("Grant", vm.GrantNumber)

@@ -29,33 +29,6 @@ const (
 // lostStates include the unknown one, since the start of such a VM waits for every host that might run it.
 var lostStates = []apiv1.VmState{apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_STATE_UNKNOWN}
 
-func newVMUpdateCommand() *cobra.Command {
-	command, setRun := newOperatorCommand("update NAME", "Change a VM's settings")
-	autoRestart := command.Flags().Bool(autoRestartFlag, false, autoRestartUsage+"; --auto-restart=false ends that")
-	request := &apiv1.UpdateVmRequest{}
-	bindMaxThrottleFlag(command.Flags(), &request.MaxThrottle)
-	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		if command.Flags().Changed(autoRestartFlag) {
-			request.AutoRestart = autoRestart
-		} else if request.MaxThrottle == nil {
-			return FormatUsageError("no setting is given; pass --auto-restart, --auto-restart=false or --max-throttle")
-		}
-		return nil
-	}
-	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
-		request.Name = arguments[0]
-		vm, err := client.UpdateVm(command.Context(), request)
-		if err != nil {
-			return err
-		}
-		description := describeVM(vm)
-		if vm.MaxThrottle != nil {
-			description += " Max throttle: " + formatPercent(*vm.MaxThrottle) + "."
-		}
-		return PrintResult(command, vm, "%s Automatic restart: %s.", description, formatYesOrNo(vm.AutoRestart))
-	})
-}
-
 func formatYesOrNo(value bool) string {
 	if value {
 		return "yes"

@@ -30,6 +30,7 @@ type waveReport struct {
 	Pause               stats.Distribution `json:"pause_ms"`
 	Drain               stats.Distribution `json:"host_drain_ms"`
 	Patch               stats.Distribution `json:"host_patch_ms"`
+	WorstVMs            []*vmImpact        `json:"worst_vms"`
 }
 
 func buildWaveReport(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv1.Migration) *waveReport {
@@ -69,6 +70,9 @@ func newWaveReportCommand() *cobra.Command {
 	request := &apiv1.GetWaveRequest{}
 	command, setRun := newWaveIDCommand("report", "Summarize a wave's pauses, retries and failed hosts", &request.Id)
 	htmlPath := command.Flags().String("html", "", "also write the report with plots to this HTML file")
+	worstCount := command.Flags().Uint16("worst", 5, "VMs to list for each of pause, slow requests, throttling and dropped frames")
+	var labels labelsValue
+	command.Flags().Var(&labels, "label", "count only the attempts of the VMs with this label; repeatable")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
 		ctx, page := command.Context(), &apiv1.Page{Size: apiv1.MaxPageSize}
 		wave, err := client.GetWave(ctx, request)
@@ -86,7 +90,16 @@ func newWaveReportCommand() *cobra.Command {
 		if missingCount := int(wave.Drain.CompletedCount+wave.Drain.FailedCount) - len(migrations); missingCount > 0 {
 			PrintProgress(command, "The figures omit %d attempts that are beyond the controller's --migration-history.", missingCount)
 		}
+		filterByLabels, err := newLabelFilter(ctx, client, labels)
+		if err != nil {
+			return err
+		}
+		migrations = filterByLabels(migrations)
 		report := buildWaveReport(wave, hosts, migrations)
+		report.WorstVMs = append([]*vmImpact{}, selectWorstVMs(migrations, int(*worstCount))...)
+		if err := addCurrentLabels(ctx, client, report.WorstVMs); err != nil {
+			return err
+		}
 		if *htmlPath != "" {
 			if err := buildWavePage(wave, hosts, migrations, report).WriteFile(*htmlPath); err != nil {
 				return fmt.Errorf("--html: %w", err)
@@ -137,9 +150,11 @@ func printWaveReport(command *cobra.Command, wave *apiv1.Wave, hosts []*apiv1.Wa
 	addTimes("I/O stall", report.IOStall, 10*time.Microsecond)
 	addTimes("cordon to safe", report.Drain, time.Millisecond)
 	addTimes("safe to done", report.Patch, time.Millisecond)
-	unfinished := listUnfinishedHosts(hosts)
-	if len(unfinished) == 1 {
-		return PrintTables(command, fields, times)
+	tables := []table{fields, times}
+	for _, optional := range []table{buildWorstVMTable(report.WorstVMs), listUnfinishedHosts(hosts)} {
+		if len(optional) > 1 {
+			tables = append(tables, optional)
+		}
 	}
-	return PrintTables(command, fields, times, unfinished)
+	return PrintTables(command, tables...)
 }

@@ -70,13 +70,13 @@ func checkStarted(v *vm) (bool, error) {
 func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
 		spec, err := c.completeSpec(request.Spec)
-		if err != nil {
+		if err = cmp.Or(err, c.checkVMSettings(request.Labels, request.MaxPauseNs)); err != nil {
 			return 0, err
 		}
 		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
 			spec.Pool = h.getPool()
 		}
-		value := &record.Vm{Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), AutoRestart: request.AutoRestart, MaxThrottle: request.MaxThrottle}
+		value := &record.Vm{Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), AutoRestart: request.AutoRestart, Labels: request.Labels, MaxPauseNs: request.MaxPauseNs, MaxThrottle: request.MaxThrottle}
 		if err := c.checkMaxThrottle(request.MaxThrottle); err != nil {
 			return 0, err
 		}
@@ -208,23 +208,6 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 	return c.newVMQuery(vmID, request.Wait, checkStarted), err
 }
 
-// UpdateVM implements the operator API.
-func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error) {
-	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
-		if err := c.checkMaxThrottle(request.MaxThrottle); err != nil {
-			return err
-		}
-		if request.MaxThrottle != nil {
-			v.edit().MaxThrottle = request.MaxThrottle
-		}
-		if request.AutoRestart != nil {
-			v.edit().AutoRestart = *request.AutoRestart
-		}
-		return nil
-	})
-	return c.newVMQuery(vmID, false, nil), err
-}
-
 // DeleteVM implements the operator API.
 func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmResponse], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
@@ -273,6 +256,7 @@ func (c *Core) ListVMs(request *apiv1.ListVmsRequest) (*apiv1.ListVmsResponse, e
 		case len(request.States) > 0 && !slices.Contains(request.States, v.shownState):
 		case request.Host != "" && c.getShownHost(v) != c.hosts[request.Host]:
 		case request.LastHost != "" && request.LastHost != v.Owner.GetHost():
+		case !apiv1.HasLabels(v.Labels, request.Labels):
 		default:
 			return c.buildVMView(v)
 		}

@@ -96,6 +96,7 @@ func (c *Core) startAttempt(v *vm, destination *host, migration *apiv1.Migration
 	c.ensureVariablesDisk(v)
 	holder := v.grants.IssueGrant(permit, destination.GetRecord(), c.newID())
 	migration.Id, migration.Destination, migration.GrantNumber = holder.AttemptId, holder.Host, holder.GrantNumber
+	v.applyMaxPause(migration)
 	c.createAttempt(v, migration).edit().DestinationBootId = holder.BootId
 }
 

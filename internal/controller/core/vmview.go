@@ -152,7 +152,7 @@ func (c *Core) getShownHost(v *vm) *host {
 func (c *Core) buildVMView(v *vm) *apiv1.Vm {
 	view := &apiv1.Vm{
 		Spec: v.Spec, State: v.shownState, GrantNumber: v.Owner.GetGrantNumber(), MigrationCount: v.MigrationCount, CreateUnixNs: v.CreateUnixNs,
-		LastHost: v.Owner.GetHost(), AutoRestart: v.AutoRestart, MaxThrottle: v.MaxThrottle,
+		LastHost: v.Owner.GetHost(), AutoRestart: v.AutoRestart, Labels: v.Labels, MaxPauseNs: v.MaxPauseNs, MaxThrottle: v.MaxThrottle,
 	}
 	if h := c.getShownHost(v); h != nil {
 		view.Host, view.IsHostConnected = h.Name, h.IsConnected()

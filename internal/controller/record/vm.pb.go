@@ -149,6 +149,9 @@ type Vm struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Spec         *v1.VmSpec             `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	CreateUnixNs int64                  `protobuf:"varint,2,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	// As in drainless.v1.Vm.
+	Labels     map[string]string `protobuf:"bytes,130,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	MaxPauseNs int64             `protobuf:"varint,131,opt,name=max_pause_ns,json=maxPauseNs,proto3" json:"max_pause_ns,omitempty"`
 	// The highest grant that was issued or reported for any of its disks.
 	LastGrantNumber uint32 `protobuf:"varint,3,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
 	// The latest copy that reported the right to run. Every lower grant is superseded.
@@ -241,6 +244,20 @@ func (x *Vm) GetSpec() *v1.VmSpec {
 func (x *Vm) GetCreateUnixNs() int64 {
 	if x != nil {
 		return x.CreateUnixNs
+	}
+	return 0
+}
+
+func (x *Vm) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Vm) GetMaxPauseNs() int64 {
+	if x != nil {
+		return x.MaxPauseNs
 	}
 	return 0
 }
@@ -997,10 +1014,13 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xe4\v\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x80\r\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
-	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12*\n" +
+	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12<\n" +
+	"\x06labels\x18\x82\x01 \x03(\v2#.drainless.record.v1.Vm.LabelsEntryR\x06labels\x12!\n" +
+	"\fmax_pause_ns\x18\x83\x01 \x01(\x03R\n" +
+	"maxPauseNs\x12*\n" +
 	"\x11last_grant_number\x18\x03 \x01(\rR\x0flastGrantNumber\x121\n" +
 	"\x05owner\x18\x04 \x01(\v2\x1b.drainless.record.v1.HolderR\x05owner\x12\x1b\n" +
 	"\tis_active\x18\x05 \x01(\bR\bisActive\x12\x17\n" +
@@ -1031,7 +1051,10 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\fstop_failure\x18> \x01(\tR\vstopFailure\x125\n" +
 	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12,\n" +
 	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\x12)\n" +
-	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSourcesB\x0f\n" +
+	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSources\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
 	"\r_max_throttleB\x19\n" +
 	"\x17_dirty_bytes_per_secondJ\x04\b@\x10A\"^\n" +
 	"\vWaveArrival\x12\x17\n" +
@@ -1099,7 +1122,7 @@ func file_internal_controller_record_vm_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_record_vm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_record_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_controller_record_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_controller_record_vm_proto_goTypes = []any{
 	(Staleness)(0),            // 0: drainless.record.v1.Staleness
 	(*Holder)(nil),            // 1: drainless.record.v1.Holder
@@ -1111,28 +1134,30 @@ var file_internal_controller_record_vm_proto_goTypes = []any{
 	(*StopRequest)(nil),       // 7: drainless.record.v1.StopRequest
 	(*MoveRequest)(nil),       // 8: drainless.record.v1.MoveRequest
 	(*Attempt)(nil),           // 9: drainless.record.v1.Attempt
-	(*v1.VmSpec)(nil),         // 10: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 11: drainless.v1.HandoffOptions
-	(*v1.Migration)(nil),      // 12: drainless.v1.Migration
+	nil,                       // 10: drainless.record.v1.Vm.LabelsEntry
+	(*v1.VmSpec)(nil),         // 11: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 12: drainless.v1.HandoffOptions
+	(*v1.Migration)(nil),      // 13: drainless.v1.Migration
 }
 var file_internal_controller_record_vm_proto_depIdxs = []int32{
-	10, // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
-	1,  // 1: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
-	6,  // 2: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
-	7,  // 3: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
-	8,  // 4: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
-	5,  // 5: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
-	0,  // 6: drainless.record.v1.Vm.staleness:type_name -> drainless.record.v1.Staleness
-	4,  // 7: drainless.record.v1.Vm.failed_grants:type_name -> drainless.record.v1.GrantRange
-	3,  // 8: drainless.record.v1.Vm.arrival:type_name -> drainless.record.v1.WaveArrival
-	1,  // 9: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
-	11, // 10: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
-	12, // 11: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	10, // 1: drainless.record.v1.Vm.labels:type_name -> drainless.record.v1.Vm.LabelsEntry
+	1,  // 2: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
+	6,  // 3: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
+	7,  // 4: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
+	8,  // 5: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
+	5,  // 6: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
+	0,  // 7: drainless.record.v1.Vm.staleness:type_name -> drainless.record.v1.Staleness
+	4,  // 8: drainless.record.v1.Vm.failed_grants:type_name -> drainless.record.v1.GrantRange
+	3,  // 9: drainless.record.v1.Vm.arrival:type_name -> drainless.record.v1.WaveArrival
+	1,  // 10: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
+	12, // 11: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
+	13, // 12: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_vm_proto_init() }
@@ -1147,7 +1172,7 @@ func file_internal_controller_record_vm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_vm_proto_rawDesc), len(file_internal_controller_record_vm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

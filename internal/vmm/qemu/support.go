@@ -68,6 +68,8 @@ func (m *monitor) probeAccelerator(ctx context.Context, directory, binary, accel
 		UnavailableFeatures []string `json:"unavailable-features"`
 	}
 	var expansion cpuExpansion
+	// The machine type is that of a guest, since it decides which features "max" has.
+	qemuVersion := version{int(support.MajorVersion), int(support.MinorVersion)}
 	result := &apiv1.AcceleratorSupport{Cpu: &apiv1.QemuCpu{}}
 	queries := []query{
 		{"query-machines", nil, &machineTypes},
@@ -77,7 +79,7 @@ func (m *monitor) probeAccelerator(ctx context.Context, directory, binary, accel
 	for name, field := range mapCPUProperties(result.Cpu, &result.CpuVendor) {
 		queries = append(queries, query{"qom-get", object{"path": firstVCPUPath, "property": name}, field})
 	}
-	if err := m.runQueries(ctx, directory, queries, binary, "-machine", "q35,smm=off", "-accel", accelerator, "-cpu", "max", "-m", "16"); err != nil {
+	if err := m.runQueries(ctx, directory, queries, binary, "-machine", selectMachineType(qemuVersion)+",smm=off", "-accel", accelerator, "-cpu", "max", "-m", "16"); err != nil {
 		return &apiv1.AcceleratorSupport{Error: formatProbeError(err)}
 	}
 	support.MachineTypes = nil

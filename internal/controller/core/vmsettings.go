@@ -1,0 +1,108 @@
+package core
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/feature"
+)
+
+// checkVMSettings validates the labels and the maximum pause that a VM would have.
+func (c *Core) checkVMSettings(labels map[string]string, maxPauseNs int64) error {
+	if err := apiv1.ValidateVMLabels(labels); err != nil {
+		return newInvalidError("%v", err)
+	}
+	switch {
+	case maxPauseNs < 0:
+		return newInvalidError("max_pause_ns is %d, expected zero or more", maxPauseNs)
+	case len(labels) > 0 || maxPauseNs > 0:
+		return c.checkFeature(feature.Records4, "a VM's label or maximum pause")
+	}
+	return nil
+}
+
+// applyMaxPause gives an attempt the VM's own maximum pause, unless an operator has moved this VM with another.
+func (v *vm) applyMaxPause(migration *apiv1.Migration) {
+	if v.MaxPauseNs > 0 && (migration.DrainId != 0 || migration.Options.GetMaxPauseNs() == 0) {
+		migration.Options = proto.CloneOf(cmp.Or(migration.Options, &apiv1.HandoffOptions{}))
+		migration.Options.MaxPauseNs = v.MaxPauseNs
+	}
+}
+
+// UpdateVM implements the operator API. It applies all of the request or none.
+func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error) {
+	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
+		labels := map[string]string{}
+		maps.Copy(labels, v.Labels)
+		for _, key := range request.RemovedLabels {
+			delete(labels, key)
+		}
+		maps.Copy(labels, request.Labels)
+		maxPauseNs, spec := *cmp.Or(request.MaxPauseNs, &v.MaxPauseNs), proto.CloneOf(v.Spec)
+		spec.Pool, spec.Group = *cmp.Or(request.Pool, &spec.Pool), *cmp.Or(request.Group, &spec.Group)
+		spec.MemoryBytes, spec.VcpuCount = *cmp.Or(request.MemoryBytes, &spec.MemoryBytes), *cmp.Or(request.VcpuCount, &spec.VcpuCount)
+		if err := cmp.Or(c.checkVMSettings(labels, maxPauseNs), c.checkMaxThrottle(request.MaxThrottle)); err != nil {
+			return err
+		}
+		if !proto.Equal(spec, v.Spec) {
+			if err := c.checkSpecChange(v, spec); err != nil {
+				return err
+			}
+			c.replaceSpec(v, spec)
+		}
+		v.edit().Labels, v.edit().MaxPauseNs, v.edit().MaxThrottle = labels, maxPauseNs, cmp.Or(request.MaxThrottle, v.MaxThrottle)
+		if request.AutoRestart != nil {
+			v.edit().AutoRestart = *request.AutoRestart
+		}
+		return nil
+	})
+	return c.newVMQuery(vmID, false, nil), err
+}
+
+func (c *Core) checkSpecChange(v *vm, spec *apiv1.VmSpec) error {
+	limited := proto.CloneOf(spec)
+	if spec.Group == v.Spec.Group {
+		limited.Group = "" // It needs no further room in its own group.
+	}
+	if err := c.validateSpecLimits(limited); err != nil {
+		return err
+	}
+	if err := c.config.ValidateSpec(spec); err != nil {
+		return newInvalidError("VM %q: %v", spec.Name, err)
+	}
+	isPeer := func(other *vm) bool {
+		return other != v && other.Spec.Group == spec.Group && slices.ContainsFunc(v.boundHosts, func(h *host) bool {
+			return slices.Contains(other.boundHosts, h) || other.placement.GetReservation() == &h.load
+		})
+	}
+	isInPool := func(h *host) bool { return h.getPool() == spec.Pool }
+	switch g := c.groups[spec.Group]; {
+	case spec.VcpuCount == 0:
+		return newInvalidError("vcpu_count is 0, expected at least 1")
+	case v.attempt != nil || v.Start != nil || v.Move != nil || v.placement.GetReservation() != nil:
+		return newStateError("VM %q is starting or about to move; its pool, group and size can change afterwards", spec.Name)
+	case (spec.MemoryBytes != v.Spec.MemoryBytes || spec.VcpuCount != v.Spec.VcpuCount) && (v.IsActive || len(v.boundHosts) > 0 || v.HasUnconfirmedCopy && v.IsLost || v.grants.IsStale()):
+		return newStateError("VM %q is not known to be stopped; its memory and vCPUs can change after `vm stop %[1]s`", spec.Name)
+	case spec.Pool != v.Spec.Pool && !slices.ContainsFunc(c.hostsByName.Values(), isInPool):
+		return status.Errorf(codes.NotFound, "no host is in pool %.100q", spec.Pool)
+	case g != nil && slices.ContainsFunc(g.vms, isPeer):
+		return newStateError("the host of VM %q has a VM of group %s; migrate one of them first", spec.Name, spec.Group)
+	}
+	return nil
+}
+
+func (c *Core) replaceSpec(v *vm, spec *apiv1.VmSpec) {
+	if v.group != nil {
+		c.releaseGroup(v.group)
+	}
+	c.leaveGroup(v)
+	v.edit().Spec, v.group, v.placement.Group = spec, nil, nil
+	c.joinGroup(v)
+	c.updateRequirement(v)
+}
