@@ -70,16 +70,19 @@ func (w *world) waitUntil(condition string, check func() bool) {
 }
 
 // callAPI reports whether a leader accepted the call.
-func (w *world) callAPI(description string, call func(*core.Core) error) (isAccepted bool) {
+func (w *world) callAPI(description string, call func(*core.Core) error) bool {
 	if !w.controller.takesCalls() {
 		return false
 	}
+	var err error
 	w.controller.applyInput(func(leader *core.Core) {
-		err := call(leader)
+		err = call(leader)
 		w.recordEvent("operator: %s: error %v", description, err)
-		isAccepted = err == nil
 	})
-	return isAccepted
+	if err != nil && w.faults.isSettling && w.faults.lastingCount == 0 {
+		w.followAbandonRemedy(err.Error())
+	}
+	return err == nil
 }
 
 // getVM returns nil while there is no leader.

@@ -139,7 +139,7 @@ func (c *controller) checkOpenedRecords() {
 	// If no witness of a backup knows this generation, only --restore-from would reveal its return.
 	if backup, lineage := c.faults.etcdBackup, c.etcd.leadership.Lineage; backup != nil && lineage.IsNewGeneration {
 		if !slices.ContainsFunc(backup.leadership.Lineage.Witnesses, func(old *record.Witness) bool {
-			return slices.ContainsFunc(lineage.Witnesses, func(w *record.Witness) bool { return w.Name == old.Name })
+			return slices.ContainsFunc(lineage.Witnesses, func(w *record.Witness) bool { return w.Incarnation == old.Incarnation })
 		}) {
 			backup.markAsBackup()
 		}
