@@ -24,13 +24,16 @@ const (
 )
 
 type Disk struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Id                   uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name                 string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	SizeBytes            uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	SegmentBytes         uint64                 `protobuf:"varint,4,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
-	SegmentCount         uint32                 `protobuf:"varint,5,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
-	DegradedSegmentCount uint32                 `protobuf:"varint,6,opt,name=degraded_segment_count,json=degradedSegmentCount,proto3" json:"degraded_segment_count,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// No segment is larger.
+	SegmentBytes uint64 `protobuf:"varint,4,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
+	// Each range of this size is on the next segment, in turn. Zero if each segment is one range of the disk.
+	StripeBytes          uint64 `protobuf:"varint,20,opt,name=stripe_bytes,json=stripeBytes,proto3" json:"stripe_bytes,omitempty"`
+	SegmentCount         uint32 `protobuf:"varint,5,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	DegradedSegmentCount uint32 `protobuf:"varint,6,opt,name=degraded_segment_count,json=degradedSegmentCount,proto3" json:"degraded_segment_count,omitempty"`
 	// Empty if the disk is not attached.
 	VmName string `protobuf:"bytes,7,opt,name=vm_name,json=vmName,proto3" json:"vm_name,omitempty"`
 	// The store nodes that have a replica, sorted.
@@ -100,6 +103,13 @@ func (x *Disk) GetSizeBytes() uint64 {
 func (x *Disk) GetSegmentBytes() uint64 {
 	if x != nil {
 		return x.SegmentBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetStripeBytes() uint64 {
+	if x != nil {
+		return x.StripeBytes
 	}
 	return 0
 }
@@ -907,6 +917,9 @@ type SegmentRecovery struct {
 	Index       uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	OffsetBytes uint64                 `protobuf:"varint,2,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
 	SizeBytes   uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Unless these are zero, the segment has stripe_bytes of every stride_bytes of the disk from offset_bytes on.
+	StripeBytes uint64 `protobuf:"varint,7,opt,name=stripe_bytes,json=stripeBytes,proto3" json:"stripe_bytes,omitempty"`
+	StrideBytes uint64 `protobuf:"varint,8,opt,name=stride_bytes,json=strideBytes,proto3" json:"stride_bytes,omitempty"`
 	// The store nodes whose data is merged. If there is none, the segment reads as zeros.
 	Survivors []string `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	// Why the segment has no quorum.
@@ -964,6 +977,20 @@ func (x *SegmentRecovery) GetOffsetBytes() uint64 {
 func (x *SegmentRecovery) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *SegmentRecovery) GetStripeBytes() uint64 {
+	if x != nil {
+		return x.StripeBytes
+	}
+	return 0
+}
+
+func (x *SegmentRecovery) GetStrideBytes() uint64 {
+	if x != nil {
+		return x.StrideBytes
 	}
 	return 0
 }
@@ -1219,13 +1246,14 @@ var File_api_v1_disk_proto protoreflect.FileDescriptor
 
 const file_api_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/disk.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\x93\x03\n" +
+	"\x11api/v1/disk.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xb6\x03\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12#\n" +
-	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12#\n" +
+	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12!\n" +
+	"\fstripe_bytes\x18\x14 \x01(\x04R\vstripeBytes\x12#\n" +
 	"\rsegment_count\x18\x05 \x01(\rR\fsegmentCount\x124\n" +
 	"\x16degraded_segment_count\x18\x06 \x01(\rR\x14degradedSegmentCount\x12\x17\n" +
 	"\avm_name\x18\a \x01(\tR\x06vmName\x12\x16\n" +
@@ -1290,12 +1318,14 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\bsegments\x18\x01 \x03(\v2\x1d.drainless.v1.SegmentRecoveryR\bsegments\x12+\n" +
 	"\x11confirmation_code\x18\x02 \x01(\tR\x10confirmationCode\x12\x1d\n" +
 	"\n" +
-	"is_applied\x18\x03 \x01(\bR\tisApplied\"\xc6\x01\n" +
+	"is_applied\x18\x03 \x01(\bR\tisApplied\"\x8c\x02\n" +
 	"\x0fSegmentRecovery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
 	"\foffset_bytes\x18\x02 \x01(\x04R\voffsetBytes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1c\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12!\n" +
+	"\fstripe_bytes\x18\a \x01(\x04R\vstripeBytes\x12!\n" +
+	"\fstride_bytes\x18\b \x01(\x04R\vstrideBytes\x12\x1c\n" +
 	"\tsurvivors\x18\x04 \x03(\tR\tsurvivors\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12#\n" +
 	"\rpossible_loss\x18\x06 \x01(\tR\fpossibleLoss\"x\n" +

@@ -44,7 +44,11 @@ func refuseUnconfirmedRecovery(command *cobra.Command, name string, plan *apiv1.
 	var survivors []string
 	for _, segment := range plan.Segments {
 		var fields table
-		fields.addField("Segment", fmt.Sprintf("%d, %s from offset %d", segment.Index, formatBytes(segment.SizeBytes), segment.OffsetBytes))
+		location := fmt.Sprintf("%d, %s from offset %d", segment.Index, formatBytes(segment.SizeBytes), segment.OffsetBytes)
+		if segment.StripeBytes != 0 {
+			location += fmt.Sprintf(", as %s of every %s", formatBytes(segment.StripeBytes), formatBytes(segment.StrideBytes))
+		}
+		fields.addField("Segment", location)
 		fields.addField("No quorum", segment.Problem)
 		fields.addField("Survivors", strings.Join(segment.Survivors, ", "))
 		fields.addField("May lose", segment.PossibleLoss)

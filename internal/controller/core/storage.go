@@ -8,6 +8,7 @@ import (
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 )
@@ -51,6 +52,8 @@ type storageEnvironment struct{ c *Core }
 func (e storageEnvironment) GetTime() time.Time               { return e.c.clock.Now() }
 func (e storageEnvironment) EndWrite()                        { e.c.endGroup() }
 func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
+
+func (e storageEnvironment) CanStripeDisks() bool { return e.c.isFeatureEnabled(feature.StripedDisks) }
 
 func (e storageEnvironment) Schedule(deadline time.Time, callback func()) {
 	e.c.clock.Schedule(deadline, callback)

@@ -13,14 +13,13 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/simhost"
 )
 
 func TestSegmentCounts(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 12)
 	for sizeBytes, expectedCount := range map[uint64]uint32{
-		4096: 1, 64 * coretest.Mebibyte: 1, 256 * coretest.Mebibyte: 4, 1 << 30: 8, 1<<30 + 4096: 9, 100 << 30: 25, 1 << 40: vdisk.MaxSegmentCount, 64 << 40: vdisk.MaxSegmentCount,
+		4096: 1, 64 * coretest.Mebibyte: 1, 256 * coretest.Mebibyte: 4, 1 << 30: 4, 1 << 40: 4, 1<<40 + 4096: 5, 64 << 40: 12,
 	} {
 		require.Equal(t, expectedCount, c.CreateDisk(fmt.Sprint(sizeBytes), sizeBytes).SegmentCount, sizeBytes)
 	}

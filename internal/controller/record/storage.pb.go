@@ -25,12 +25,14 @@ const (
 )
 
 type Disk struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Id           uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name         string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	SizeBytes    uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	SegmentBytes uint64                 `protobuf:"varint,4,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
-	CreateUnixNs int64                  `protobuf:"varint,5,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// As in vdisk.SegmentConfig, a disk has one of these two.
+	SegmentBytes uint64 `protobuf:"varint,4,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
+	StripeBytes  uint64 `protobuf:"varint,44,opt,name=stripe_bytes,json=stripeBytes,proto3" json:"stripe_bytes,omitempty"`
+	CreateUnixNs int64  `protobuf:"varint,5,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
 	// The highest grant under the VMs that have detached it.
 	LastGrantNumber uint32 `protobuf:"varint,6,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
 	// One entry for each boot of a host, in descending order of last_number.
@@ -114,6 +116,13 @@ func (x *Disk) GetSizeBytes() uint64 {
 func (x *Disk) GetSegmentBytes() uint64 {
 	if x != nil {
 		return x.SegmentBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetStripeBytes() uint64 {
+	if x != nil {
+		return x.StripeBytes
 	}
 	return 0
 }
@@ -714,13 +723,14 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\x83\x06\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xa6\x06\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12#\n" +
-	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12$\n" +
+	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12!\n" +
+	"\fstripe_bytes\x18, \x01(\x04R\vstripeBytes\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x05 \x01(\x03R\fcreateUnixNs\x12*\n" +
 	"\x11last_grant_number\x18\x06 \x01(\rR\x0flastGrantNumber\x12<\n" +
 	"\fended_grants\x18F \x03(\v2\x19.drainless.v1.EndedGrantsR\vendedGrants\x128\n" +

@@ -34,9 +34,12 @@ type Member struct {
 
 // SegmentConfig is one version of the membership of one segment.
 type SegmentConfig struct {
-	Disk         ID     `json:"disk"`
-	DiskBytes    uint64 `json:"disk_bytes"`
+	Disk      ID     `json:"disk"`
+	DiskBytes uint64 `json:"disk_bytes"`
+	// A contiguous disk has SegmentBytes, and a striped one StripeBytes and SegmentCount. See Layout.
 	SegmentBytes uint64 `json:"segment_bytes"`
+	StripeBytes  uint64 `json:"stripe_bytes,omitzero"`
+	SegmentCount uint32 `json:"segment_count,omitzero"`
 	Index        uint32 `json:"index"`
 	// Version has the generation in its high bits.
 	Version uint32 `json:"version"`

@@ -44,8 +44,11 @@ func (Grant) getFormatVersion() byte { return minTokenFormatVersion }
 // getFormatVersion makes a reader of version 1, which ignores unknown fields,
 // refuse the configurations that it would misread.
 func (c SegmentConfig) getFormatVersion() byte {
-	if c.IsJoint() || c.RecoveryGrant != 0 {
+	switch {
+	case c.StripeBytes != 0:
 		return TokenFormatVersion
+	case c.IsJoint() || c.RecoveryGrant != 0:
+		return jointTokenFormatVersion
 	}
 	return minTokenFormatVersion
 }
@@ -55,9 +58,10 @@ func (c SegmentConfig) getFormatVersion() byte {
 const (
 	// TokenFormatVersion is the highest version of signed grants and segment
 	// configurations. A token has the lowest version that has all of its fields.
-	TokenFormatVersion    = 2
-	minTokenFormatVersion = 1
-	tokenHeaderBytes      = 2
+	TokenFormatVersion      = 3
+	jointTokenFormatVersion = 2
+	minTokenFormatVersion   = 1
+	tokenHeaderBytes        = 2
 	// MaxTokenBytes is the size above which a token is refused.
 	MaxTokenBytes = 4096
 )

@@ -46,8 +46,7 @@ type Attachment struct {
 	config Config
 	id     uint32
 	grant  vdisk.Grant
-	// diskBlocks is the size of the disk, and strideBlocks that of a full segment.
-	diskBlocks, strideBlocks uint64
+	layout vdisk.Layout
 
 	mutex    sync.Mutex
 	state    durableState
@@ -125,12 +124,12 @@ func (a *Attachment) verifyAllConfigs(tokens [][]byte) ([]vdisk.SegmentConfig, e
 			return nil, err
 		}
 		if index == 0 {
-			a.diskBlocks, a.strideBlocks = wire.GetDiskBlocks(&config), config.SegmentBytes/vdisk.BlockBytes
+			a.layout = config.GetLayout()
 		}
 		if err := a.checkGeometry(&config); err != nil {
 			return nil, err
 		}
-		if count := wire.GetSegmentCount(&config); count != len(tokens) || seenIndexes&(1<<config.Index) != 0 {
+		if count := a.layout.SegmentCount; count != len(tokens) || seenIndexes&(1<<config.Index) != 0 {
 			return nil, fmt.Errorf("the %d configurations of disk %s do not name each of its %d segments once", len(tokens), config.Disk, count)
 		}
 		seenIndexes |= 1 << config.Index
@@ -140,9 +139,9 @@ func (a *Attachment) verifyAllConfigs(tokens [][]byte) ([]vdisk.SegmentConfig, e
 }
 
 func (a *Attachment) checkGeometry(config *vdisk.SegmentConfig) error {
-	if config.Disk != a.grant.Disk || wire.GetDiskBlocks(config) != a.diskBlocks || config.SegmentBytes != a.strideBlocks*vdisk.BlockBytes {
-		return fmt.Errorf("segment %d of disk %s, with disk_bytes %d and segment_bytes %d, does not match the attached disk %s",
-			config.Index, config.Disk, config.DiskBytes, config.SegmentBytes, a.grant.Disk)
+	if config.Disk != a.grant.Disk || config.GetLayout() != a.layout {
+		return fmt.Errorf("segment %d of disk %s, with the layout %+v, does not match the attached disk %s",
+			config.Index, config.Disk, config.GetLayout(), a.grant.Disk)
 	}
 	return nil
 }

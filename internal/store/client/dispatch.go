@@ -8,7 +8,7 @@ import (
 	"drainless/internal/store/wire"
 )
 
-// splitRequest joins the operations of a request that spans segments.
+// splitRequest joins the operations of a request that spans stripe units.
 type splitRequest struct {
 	remainingCount int
 	// data receives the parts of a read.
@@ -44,42 +44,54 @@ func (a *Attachment) checkRequest(request *vdisk.Request) error {
 		return fmt.Errorf("storage request has the unknown operation %d", request.Operation)
 	}
 	blocks := wire.Range{FirstBlock: request.FirstBlock, BlockCount: uint64(request.BlockCount)}
-	if request.BlockCount > maxBlocks || !blocks.IsWithin(a.diskBlocks) {
+	if request.BlockCount > maxBlocks || !blocks.IsWithin(a.layout.GetDiskBlocks()) {
 		return fmt.Errorf("storage request has %d blocks from block %d, expected 1 to %d blocks below block %d",
-			request.BlockCount, request.FirstBlock, maxBlocks, a.diskBlocks)
+			request.BlockCount, request.FirstBlock, maxBlocks, a.layout.GetDiskBlocks())
 	}
 	return nil
 }
 
-// dispatchRequest starts one operation per segment of a valid request. It takes
-// over one reference to the data of a write.
+// dispatchRequest starts the operations of a valid request. It takes over one reference to the data of a write.
 func (s *session) dispatchRequest(request *vdisk.Request) {
-	a := s.attachment
-	var split *splitRequest
-	if request.FirstBlock%a.strideBlocks+uint64(request.BlockCount) > a.strideBlocks {
-		split = &splitRequest{}
-	}
-	for offset := uint32(0); offset < request.BlockCount; {
-		block := request.FirstBlock + uint64(offset)
-		seg, firstBlock := &a.segments[block/a.strideBlocks], block%a.strideBlocks
-		op := s.newOperation(seg, firstBlock, uint32(min(uint64(request.BlockCount-offset), seg.blockCount-firstBlock)))
-		op.request, op.split = request, split
-		s.registerReplay(op)
-		if split != nil {
-			split.remainingCount++
-		}
-		switch request.Operation {
-		case vdisk.OperationRead:
-			s.startRead(op)
-		case vdisk.OperationWrite:
-			s.startWrite(op, sliceBlocks(request.Data, offset, op.blockCount))
-		case vdisk.OperationZero:
-			s.startWrite(op, nil)
-		}
-		offset += op.blockCount
+	blockCount := uint64(request.BlockCount)
+	if part := s.attachment.layout.LocateRange(request.FirstBlock, blockCount); part.BlockCount == blockCount {
+		s.startOperation(request, nil, part, 0)
+	} else {
+		s.dispatchSplitRequest(request)
 	}
 	if request.Operation == vdisk.OperationWrite {
 		request.Data.Release()
+	}
+}
+
+// dispatchSplitRequest starts one operation per stripe unit. A zero request has no data to gather, so it needs only one per segment.
+func (s *session) dispatchSplitRequest(request *vdisk.Request) {
+	splitRange := s.attachment.layout.SplitByUnit
+	if request.Operation == vdisk.OperationZero {
+		splitRange = s.attachment.layout.SplitBySegment
+	}
+	split, offset := &splitRequest{}, uint32(0)
+	for part := range splitRange(request.FirstBlock, uint64(request.BlockCount)) {
+		s.startOperation(request, split, part, offset)
+		offset += uint32(part.BlockCount)
+	}
+}
+
+// startOperation starts one part of request. The payload of a write begins at block offset of its data.
+func (s *session) startOperation(request *vdisk.Request, split *splitRequest, part vdisk.SegmentRange, offset uint32) {
+	op := s.newOperation(&s.attachment.segments[part.SegmentIndex], part.FirstBlock, uint32(part.BlockCount))
+	op.request, op.split = request, split
+	s.registerReplay(op)
+	if split != nil {
+		split.remainingCount++
+	}
+	switch request.Operation {
+	case vdisk.OperationRead:
+		s.startRead(op)
+	case vdisk.OperationWrite:
+		s.startWrite(op, sliceBlocks(request.Data, offset, op.blockCount))
+	case vdisk.OperationZero:
+		s.startWrite(op, nil)
 	}
 }
 
@@ -140,7 +152,7 @@ func (s *session) finishOperation(op *operation, data *buffer.Buffer, err error)
 		if err != nil {
 			split.err = err
 		}
-		if split.addPart(request, uint64(seg.index)*s.attachment.strideBlocks+firstBlock, data) {
+		if split.addPart(request, s.attachment.layout.GetDiskBlock(seg.index, firstBlock), data) {
 			s.finishRequest(request, split.data, split.err)
 		}
 	}

@@ -112,7 +112,7 @@ func (l *Listener) finishOperation(op *operation, data *buffer.Buffer) {
 	}
 	request := op.request
 	if op.split != nil {
-		if !op.split.addPart(request, uint64(op.segment.index)*l.session.attachment.strideBlocks+op.firstBlock, data) || op.split.err != nil {
+		if !op.split.addPart(request, l.session.attachment.layout.GetDiskBlock(op.segment.index, op.firstBlock), data) || op.split.err != nil {
 			return
 		}
 		testhook.MarkBranch("client.outcome-spans-segments")

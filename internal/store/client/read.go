@@ -231,7 +231,7 @@ func (s *session) reportDataLoss(op *operation, index int) {
 		s.rewriteLostBlocks(op)
 		return
 	}
-	block := uint64(op.segment.index)*a.strideBlocks + op.firstBlock + uint64(index)
+	block := a.layout.GetDiskBlock(op.segment.index, op.firstBlock+uint64(index))
 	s.finishOperation(op, nil, fmt.Errorf("read block %d of disk %s: %w", block, a.grant.Disk, ErrDataLoss))
 }
 

@@ -57,12 +57,14 @@ func (a *Authority) SetDown(isDown bool) {
 // CreateDisk places segment i on the nodes i, i+1 and i+2, wrapping around. It
 // tells no node: the members create their replicas at the first request.
 func (a *Authority) CreateDisk(diskBlocks, segmentBlocks uint64) *Disk {
+	return a.CreateDiskWithLayout(vdisk.SegmentConfig{DiskBytes: diskBlocks * vdisk.BlockBytes, SegmentBytes: segmentBlocks * vdisk.BlockBytes})
+}
+
+// CreateDiskWithLayout is CreateDisk for the sizes in config.
+func (a *Authority) CreateDiskWithLayout(config vdisk.SegmentConfig) *Disk {
 	d := &Disk{ID: vdisk.ID(a.cluster.Random.Uint64()), formerNodes: map[int][]string{}}
-	for index := range int((diskBlocks + segmentBlocks - 1) / segmentBlocks) {
-		config := vdisk.SegmentConfig{
-			Disk: d.ID, DiskBytes: diskBlocks * vdisk.BlockBytes, SegmentBytes: segmentBlocks * vdisk.BlockBytes,
-			Index: uint32(index), Version: 1,
-		}
+	for index := range config.GetLayout().SegmentCount {
+		config.Disk, config.Index, config.Version = d.ID, uint32(index), 1
 		for slot := range config.Members {
 			config.Members[slot] = a.cluster.Nodes[(index+slot)%len(a.cluster.Nodes)].newMember(1)
 		}

@@ -3,27 +3,12 @@ package segments
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
-)
-
-// A disk gets a segment per store node if each is at least minSegmentBytes,
-// and more only to keep them at most preferredSegmentBytes.
-const (
-	minSegmentBytes       = 64 << 20
-	preferredSegmentBytes = 4 << 30
-)
-
-// The leader's memory, its load time and etcd's database grow with the number of segments. In a
-// cluster that has largeClusterSegmentCount of them, a new disk is split only above largeSegmentBytes.
-const (
-	largeClusterSegmentCount = 250_000
-	largeSegmentBytes        = 64 << 30
 )
 
 // Disk is a disk's record with the replica groups of its segments.
@@ -42,18 +27,6 @@ type Disk struct {
 	tombstoneIncarnations map[uint64]bool
 }
 
-// GetSegmentBytes returns a power of two that splits a new disk into at most vdisk.MaxSegmentCount segments.
-func GetSegmentBytes(sizeBytes uint64, storeCount int, clusterSegmentCount uint64) uint64 {
-	segmentCount := max(uint64(storeCount), divideRoundingUp(sizeBytes, preferredSegmentBytes))
-	if clusterSegmentCount >= largeClusterSegmentCount {
-		segmentCount = divideRoundingUp(sizeBytes, largeSegmentBytes)
-	}
-	segmentCount = min(segmentCount, vdisk.MaxSegmentCount)
-	return max(uint64(1)<<bits.Len64(divideRoundingUp(sizeBytes, segmentCount)-1), minSegmentBytes)
-}
-
-func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
-
 func newCapacityError(domainCount int) error {
 	return fmt.Errorf("a disk needs connected store nodes with free space in %d failure domains, and there are %d; new data may fill a node to %.0f%%",
 		vdisk.ReplicaCount, domainCount, 100*newDiskShare)
@@ -68,8 +41,8 @@ func (m *Manager) CheckCapacity() error {
 // PlaceSegments gives the record of a new disk its segments, on stores that have space for
 // dataBytes wherever in the disk those are. It changes nothing else.
 func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
-	value.SegmentBytes = GetSegmentBytes(value.SizeBytes, m.storeOrder.Len(), uint64(m.counts.Segments))
-	segmentBytes := int64(value.SegmentBytes)
+	segmentCount := m.chooseLayout(value)
+	segmentBytes := getSegmentBytes(value, segmentCount)
 	// Each choice must see the load of the earlier segments, before AddDisk counts it.
 	plannedBytes := map[*Store]int64{}
 	defer func() {
@@ -77,7 +50,7 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
 			m.updateStoreOrder(s, -byteCount)
 		}
 	}()
-	for range divideRoundingUp(value.SizeBytes, value.SegmentBytes) {
+	for range segmentCount {
 		members, err := m.chooseNewMembers(func(s *Store) bool {
 			return s.hasSpace(min(plannedBytes[s]+segmentBytes, int64(dataBytes)), newDiskShare)
 		})
@@ -168,7 +141,7 @@ func (d *Disk) BeginImport(dataBytes uint64) error {
 	for _, g := range d.groups {
 		for _, r := range g.getVoters() {
 			stores = append(stores, r.store)
-			segmentBytes[r.store] += int64(d.SegmentBytes)
+			segmentBytes[r.store] += d.getSegmentBytes()
 			liveBytes[r.store] += g.estimateLiveBytes()
 		}
 	}
@@ -226,7 +199,7 @@ func (d *Disk) DescribeWait() string {
 func (d *Disk) BuildView() *apiv1.Disk {
 	view := &apiv1.Disk{
 		Id: d.Id, Name: d.Name, SizeBytes: d.SizeBytes, CreateUnixNs: d.CreateUnixNs, IsIncomplete: d.IsIncomplete,
-		SegmentBytes: d.SegmentBytes, SegmentCount: uint32(len(d.groups)), Problem: d.DescribeWait(),
+		SegmentBytes: uint64(d.getSegmentBytes()), StripeBytes: d.StripeBytes, SegmentCount: uint32(len(d.groups)), Problem: d.DescribeWait(),
 	}
 	for _, g := range d.groups {
 		if g.isWaiting {

@@ -209,7 +209,7 @@ func (m *Manager) attachReplica(g *group, index int, state replicaState) {
 	s := m.GetOrAddStore(getMember(g.Segment, index).Store)
 	g.replicas[index] = replica{group: g, store: s, listIndex: int32(len(s.replicas)), index: uint8(index), replicaState: state}
 	s.replicas = append(s.replicas, &g.replicas[index])
-	m.updateStoreOrder(s, int64(g.disk.SegmentBytes))
+	m.updateStoreOrder(s, g.disk.getSegmentBytes())
 	g.removeFormerReplica(s)
 }
 
@@ -218,7 +218,7 @@ func (m *Manager) detachReplica(r *replica) {
 	last := s.replicas[len(s.replicas)-1]
 	s.replicas[r.listIndex], last.listIndex = last, r.listIndex
 	s.replicas = s.replicas[:len(s.replicas)-1]
-	m.updateStoreOrder(s, -int64(r.group.disk.SegmentBytes))
+	m.updateStoreOrder(s, -r.group.disk.getSegmentBytes())
 	updateFlag(&r.isCountedAsIsolated, false, &s.isolatedCount)
 	*r = replica{}
 }
@@ -309,7 +309,7 @@ func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) 
 		r.membersWithoutHost = report.MembersWithoutHost
 		r.applyDamageReport(report)
 		if r.hasData() && (!r.isBehind || g.liveBytes == 0) {
-			g.liveBytes = int64(min(report.LiveBytes, 2*g.disk.SegmentBytes))
+			g.liveBytes = int64(min(report.LiveBytes, 2*uint64(g.disk.getSegmentBytes())))
 		}
 		if g.election != nil && index != learnerIndex && r.isCurrent() && r.reportedVersion == g.Version {
 			m.applyAcceptorState(g, r, report)

@@ -43,6 +43,8 @@ type Environment interface {
 	EndOverdueGrant(diskID uint64)
 	// IsDiskUnusedSince reports whether the disk has no user, and has had no grant above grantNumber.
 	IsDiskUnusedSince(diskID uint64, grantNumber uint32) bool
+	// CanStripeDisks reports whether every node reads a striped layout.
+	CanStripeDisks() bool
 	// IsDiskDeleted reports whether there is proof that the disk was deleted.
 	IsDiskDeleted(diskID uint64) bool
 	// IsStoreRebooting reports whether the store, if it is absent, is so for a planned reboot.

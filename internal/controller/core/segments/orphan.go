@@ -135,8 +135,8 @@ func (survey *Survey) RestoreSegments(value *record.Disk) error {
 		return fmt.Errorf("no connected store node has a replica of disk %s", vdisk.ID(survey.diskID))
 	}
 	example := survey.replicas[slices.Min(slices.Collect(maps.Keys(survey.replicas)))][0].config
-	value.SizeBytes, value.SegmentBytes = example.DiskBytes, example.SegmentBytes
-	for index := range uint32(divideRoundingUp(value.SizeBytes, value.SegmentBytes)) {
+	value.SizeBytes, value.SegmentBytes, value.StripeBytes = example.DiskBytes, example.SegmentBytes, example.StripeBytes
+	for index := range uint32(example.GetLayout().SegmentCount) {
 		latest := &vdisk.SegmentConfig{}
 		for slot, member := range example.Members {
 			latest.Members[slot].Node = member.Node

@@ -170,7 +170,7 @@ func (g *group) estimateLiveBytes() int64 {
 	estimate := g.liveBytes
 	for _, r := range g.getVoters() {
 		if s := r.store; g.liveBytes == 0 && s.heartbeat != nil && s.heartbeat.LiveBytes == nil {
-			estimate = max(estimate, min(s.getLiveBytes()/int64(len(s.replicas)), int64(g.disk.SegmentBytes)))
+			estimate = max(estimate, min(s.getLiveBytes()/int64(len(s.replicas)), g.disk.getSegmentBytes()))
 		}
 	}
 	return estimate
@@ -228,7 +228,7 @@ func (m *Manager) updateMove(g *group) {
 	source, target := m.findMove(g)
 	var proposedBytes int64
 	if target != nil && !g.hasMember(target) {
-		proposedBytes = int64(g.disk.SegmentBytes)
+		proposedBytes = g.disk.getSegmentBytes()
 	}
 	if g.move != nil && (g.move.target != target || g.move.proposedBytes != proposedBytes) {
 		m.addReservation(g.move, -1)

@@ -31,7 +31,8 @@ type groupRecovery struct {
 func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (*Recovery, error) {
 	plan := &Recovery{View: &apiv1.RecoveryPlan{}}
 	digest := sha256.New()
-	isUsed := map[string]bool{}
+	isUsed, config := map[string]bool{}, newConfig(d.Disk)
+	layout := config.GetLayout()
 	for _, g := range d.groups {
 		if g.hasUsableQuorum() {
 			continue
@@ -43,9 +44,9 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 		for _, r := range found {
 			isUsed[r.store.Name] = true
 		}
-		offsetBytes := uint64(g.index) * d.SegmentBytes
 		view := &apiv1.SegmentRecovery{
-			Index: g.index, OffsetBytes: offsetBytes, SizeBytes: min(d.SegmentBytes, d.SizeBytes-offsetBytes),
+			Index: g.index, OffsetBytes: uint64(g.index) * layout.UnitBytes, SizeBytes: layout.GetSegmentBlocks(int(g.index)) * vdisk.BlockBytes,
+			StripeBytes: d.StripeBytes, StrideBytes: d.StripeBytes * uint64(layout.SegmentCount),
 			Problem: g.describeProblem(), PossibleLoss: describeLoss(survivors, found),
 		}
 		for _, r := range survivors {
@@ -56,8 +57,8 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 		}
 		// The later segments must see this one's load.
 		for _, s := range recovered.members[len(survivors):] {
-			m.updateStoreOrder(s, int64(d.SegmentBytes))
-			defer m.updateStoreOrder(s, -int64(d.SegmentBytes))
+			m.updateStoreOrder(s, d.getSegmentBytes())
+			defer m.updateStoreOrder(s, -d.getSegmentBytes())
 		}
 		plan.groups, plan.View.Segments = append(plan.groups, recovered), append(plan.View.Segments, view)
 		fmt.Fprintln(digest, d.Id, g.index, g.Version, listConfirmedProperties(survivors, found))

@@ -9,12 +9,10 @@ import (
 )
 
 func (m *Manager) signConfiguration(g *group) []byte {
-	d := g.disk
-	config := vdisk.SegmentConfig{
-		Disk: vdisk.ID(d.Id), DiskBytes: d.SizeBytes, SegmentBytes: d.SegmentBytes, Index: g.index, Version: g.Version,
-		Learner: convertToConfigMember(g.Learner), LearnerSlot: uint8(g.LearnerSlot),
-		SeedSlots: uint8(g.SeedSlots), RecoveryGrant: g.RecoveryGrantNumber,
-	}
+	config := newConfig(g.disk.Disk)
+	config.Index, config.Version = g.index, g.Version
+	config.Learner, config.LearnerSlot = convertToConfigMember(g.Learner), uint8(g.LearnerSlot)
+	config.SeedSlots, config.RecoveryGrant = uint8(g.SeedSlots), g.RecoveryGrantNumber
 	for slot, member := range g.Members {
 		config.Members[slot] = convertToConfigMember(member)
 	}
@@ -44,14 +42,16 @@ func (m *Manager) verifyToken(token []byte, diskID uint64, index uint32) (*vdisk
 
 // RestoreSegments gives a disk's record the segments of tokens. The store nodes correct those that are outdated.
 func (m *Manager) RestoreSegments(value *record.Disk, tokens [][]byte) error {
+	segmentCount := 1
 	for index, token := range tokens {
 		config, err := m.verifyToken(token, value.Id, uint32(index))
 		if err != nil || config.DiskBytes != value.SizeBytes {
 			return fmt.Errorf("segment %d of disk %q has no signed configuration", index, value.Name)
 		}
-		value.SegmentBytes, value.Segments = config.SegmentBytes, append(value.Segments, convertToRecord(config))
+		value.SegmentBytes, value.StripeBytes, segmentCount = config.SegmentBytes, config.StripeBytes, config.GetLayout().SegmentCount
+		value.Segments = append(value.Segments, convertToRecord(config))
 	}
-	if uint64(len(tokens))*value.SegmentBytes < max(value.SizeBytes, 1) {
+	if len(tokens) < segmentCount {
 		return fmt.Errorf("disk %q has %d segments, which do not cover its %d bytes", value.Name, len(tokens), value.SizeBytes)
 	}
 	return nil

@@ -1,0 +1,80 @@
+package segments
+
+import (
+	"math/bits"
+
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/vdisk"
+)
+
+const (
+	minSegmentBytes = 64 << 20
+	// A striped disk has more than minStripeCount segments only to keep each at most
+	// maxStripedSegmentBytes, and at most 1/minSegmentsPerStore of a store node.
+	minStripeCount, maxStripeCount = 4, 16
+	maxStripedSegmentBytes         = 256 << 30
+	minSegmentsPerStore            = 32
+	// A contiguous disk has a segment per store node, and more only to keep each at most contiguousSegmentBytes.
+	contiguousSegmentBytes = 4 << 30
+)
+
+// In a cluster that has largeClusterSegmentCount segments, a contiguous disk is split only above largeSegmentBytes.
+const (
+	largeClusterSegmentCount = 250_000
+	largeSegmentBytes        = 64 << 30
+)
+
+func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
+
+// GetSegmentBytes returns a power of two that splits a contiguous disk into at most vdisk.MaxSegmentCount segments.
+func GetSegmentBytes(sizeBytes uint64, storeCount int, clusterSegmentCount uint64) uint64 {
+	segmentCount := max(uint64(storeCount), divideRoundingUp(sizeBytes, contiguousSegmentBytes))
+	if clusterSegmentCount >= largeClusterSegmentCount {
+		segmentCount = divideRoundingUp(sizeBytes, largeSegmentBytes)
+	}
+	segmentCount = min(segmentCount, vdisk.MaxSegmentCount)
+	return max(uint64(1)<<bits.Len64(divideRoundingUp(sizeBytes, segmentCount)-1), minSegmentBytes)
+}
+
+// getStripeCount returns the number of segments of a striped disk. capacityBytes is that of a store node, or zero if unknown.
+func getStripeCount(sizeBytes uint64, storeCount int, capacityBytes uint64) int {
+	segmentBytes := uint64(maxStripedSegmentBytes)
+	if capacityBytes != 0 {
+		segmentBytes = max(min(segmentBytes, capacityBytes/minSegmentsPerStore), minSegmentBytes)
+	}
+	// More segments than store nodes would spread the data no further.
+	return max(min(int(divideRoundingUp(sizeBytes, segmentBytes)), storeCount, maxStripeCount), minStripeCount)
+}
+
+// chooseLayout sets the layout of a new disk, and returns its number of segments.
+func (m *Manager) chooseLayout(value *record.Disk) int {
+	if value.SizeBytes <= minStripeCount*minSegmentBytes || !m.config.CanStripeDisks() {
+		value.SegmentBytes = GetSegmentBytes(value.SizeBytes, m.storeOrder.Len(), uint64(m.counts.Segments))
+		return int(divideRoundingUp(value.SizeBytes, value.SegmentBytes))
+	}
+	var capacityBytes uint64
+	if s, exists := m.storeOrder.Min(); exists {
+		capacityBytes = s.heartbeat.GetCapacityBytes()
+	}
+	value.StripeBytes = vdisk.StripeBytes
+	return getStripeCount(value.SizeBytes, m.storeOrder.Len(), capacityBytes)
+}
+
+// getSegmentBytes returns the size that placement assumes for each of the segmentCount segments of value.
+func getSegmentBytes(value *record.Disk, segmentCount int) int64 {
+	if value.StripeBytes == 0 {
+		return int64(value.SegmentBytes)
+	}
+	return int64(divideRoundingUp(value.SizeBytes, value.StripeBytes*uint64(segmentCount)) * value.StripeBytes)
+}
+
+func (d *Disk) getSegmentBytes() int64 { return getSegmentBytes(d.Disk, len(d.Segments)) }
+
+// newConfig returns the fields of a token that all segments of the disk share.
+func newConfig(value *record.Disk) vdisk.SegmentConfig {
+	config := vdisk.SegmentConfig{Disk: vdisk.ID(value.Id), DiskBytes: value.SizeBytes, SegmentBytes: value.SegmentBytes, StripeBytes: value.StripeBytes}
+	if value.StripeBytes != 0 {
+		config.SegmentCount = uint32(len(value.Segments))
+	}
+	return config
+}
