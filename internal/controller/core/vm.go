@@ -152,6 +152,11 @@ func (c *Core) reconcileVM(v *vm) {
 		readyWave = c.getDrainingWave(v)
 		c.scheduleReconcile(v, v.retryTime)
 	}
+	if v.Start != nil {
+		for _, d := range v.disks {
+			d.RequestNotification()
+		}
+	}
 	c.updateWaveEntry(v, readyWave)
 	c.dropUnrequiredCalls(v)
 	c.updateIndexes(v)

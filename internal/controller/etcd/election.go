@@ -124,6 +124,7 @@ func (e *Election) HasFollowedSince(termNumber uint64) bool {
 // cache is a follower's copy of everything under keyPrefix, except the contents of archives.
 type cache struct {
 	records        btree.Map[string, record.Record]
+	segments       record.SegmentInterner
 	leadership     *record.Leadership
 	leaderRevision int64
 	leaderValue    []byte
@@ -162,6 +163,7 @@ func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 		var decoded record.Record
 		decoded, err = record.Decode(shortKey, value)
 		if _, isArchiveContent := decoded.(*record.ArchiveContent); err == nil && !isArchiveContent {
+			c.segments.Intern(decoded)
 			c.records.Load(shortKey, decoded)
 		}
 	}

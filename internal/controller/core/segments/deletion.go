@@ -14,6 +14,7 @@ func (m *Manager) noteDeletedDisk(s *Store, d *Disk) {
 	if d == nil || d.isDeleted {
 		return
 	}
+	m.splitDisk(d)
 	if d.tombstoneIncarnations == nil {
 		d.tombstoneIncarnations = map[uint64]bool{}
 	}

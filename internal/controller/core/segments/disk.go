@@ -14,9 +14,11 @@ import (
 // Disk is a disk's record with the replica groups of its segments.
 type Disk struct {
 	*record.Disk
-	writes      *writes.Group
-	groups      []*group
-	changeCount uint64
+	writes *writes.Group
+	// groups and segmentStates have an entry for each segment. A shared group may occur more than once.
+	groups        []*group
+	segmentStates []segmentState
+	changeCount   uint64
 	// isDeleted is set once it has no groups. formerStores had their replicas.
 	isDeleted      bool
 	formerStores   []*Store
@@ -44,10 +46,10 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
 	segmentCount := m.chooseLayout(value)
 	segmentBytes := getSegmentBytes(value, segmentCount)
 	// Each choice must see the load of the earlier segments, before AddDisk counts it.
-	plannedBytes := map[*Store]int64{}
+	plannedBytes, load := map[*Store]int64{}, getLoad(segmentBytes)
 	defer func() {
 		for s, byteCount := range plannedBytes {
-			m.updateStoreOrder(s, -byteCount)
+			m.updateStoreOrder(s, -byteCount/segmentBytes*load)
 		}
 	}()
 	for range segmentCount {
@@ -61,7 +63,7 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
 		for _, s := range members {
 			config.Members = append(config.Members, s.newMember(1))
 			plannedBytes[s] += segmentBytes
-			m.updateStoreOrder(s, segmentBytes)
+			m.updateStoreOrder(s, load)
 		}
 		value.Segments = append(value.Segments, config)
 	}
@@ -70,31 +72,50 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
 
 // LoadDisk indexes a record at the start of a term.
 func (m *Manager) LoadDisk(value *record.Disk) *Disk {
-	d := &Disk{Disk: value, writes: m.config.Writes, groups: make([]*group, len(value.Segments))}
-	m.disks[d.Id] = d
-	d.upgradeExactState()
+	d := m.newDisk(value)
 	for index, config := range value.Segments {
-		g := &group{Segment: config, disk: d, index: uint32(index)}
-		d.groups[index] = g
-		d.changeCount += uint64(max(config.Version, 1) - 1)
-		m.counts.Segments++
-		m.addReplacedCounts(g, 1)
-		updateFlag(&g.isDegraded, true, &m.counts.DegradedSegments)
-		updateFlag(&g.isWaiting, true, &m.counts.WaitingSegments)
-		for memberIndex := range g.getMembers() {
-			m.attachReplica(g, memberIndex, replicaState{})
+		if id := (segmentID{d, uint32(index)}); m.sharedGroupsByRecord[config] != nil || config.IsSettled() {
+			g := m.getOrAddSharedGroup(config)
+			m.addSharedSegment(g, id)
+			d.changeCount += uint64(g.Version - 1)
+			for slot := range g.getVoters() {
+				m.addLoad(g.replicas[slot].store, d, 1)
+			}
+		} else {
+			m.addGroup(id)
 		}
 	}
 	return d
 }
 
+func (m *Manager) newDisk(value *record.Disk) *Disk {
+	d := &Disk{Disk: value, writes: m.config.Writes, groups: make([]*group, len(value.Segments)), segmentStates: make([]segmentState, len(value.Segments))}
+	m.disks[d.Id] = d
+	d.upgradeExactState()
+	return d
+}
+
+// addGroup gives a segment its first group, which is not shared.
+func (m *Manager) addGroup(id segmentID) *group {
+	g := &group{Segment: id.disk.Segments[id.index], segmentID: id, isDegraded: true, isWaiting: true}
+	id.disk.groups[id.index] = g
+	id.disk.changeCount += uint64(max(g.Version, 1) - 1)
+	m.addSegmentCounts(g, 1)
+	m.addReplacedCounts(g, 1)
+	for memberIndex := range g.getMembers() {
+		m.attachReplica(g, memberIndex, replicaState{})
+	}
+	m.setCopyset(g, nil, nil)
+	return g
+}
+
 // AddDisk saves a new record, and applies what the store nodes have reported of the disk.
 func (m *Manager) AddDisk(value *record.Disk) *Disk {
-	d := m.LoadDisk(value)
-	m.config.Writes.Create(value)
-	for _, g := range d.groups {
-		m.queueGroup(g)
+	d := m.newDisk(value)
+	for index := range value.Segments {
+		m.queueGroup(m.addGroup(segmentID{d, uint32(index)}))
 	}
+	m.config.Writes.Create(value)
 	m.claimOrphans(d)
 	return d
 }
@@ -112,14 +133,15 @@ func (m *Manager) RemoveDisk(d *Disk) {
 func (d *Disk) IsDeleted() bool { return d.isDeleted }
 
 func (m *Manager) removeGroups(d *Disk) {
+	m.splitDisk(d)
 	d.isDeleted = true
 	d.EndImport()
 	for _, g := range d.groups {
-		m.counts.Segments--
+		m.addSegmentCounts(g, -1)
+		g.isWaiting = false
 		m.addReplacedCounts(g, -1)
 		m.updateMove(g)
-		updateFlag(&g.isDegraded, false, &m.counts.DegradedSegments)
-		updateFlag(&g.isWaiting, false, &m.counts.WaitingSegments)
+		m.releaseCopyset(g)
 		for _, former := range g.formerReplicas {
 			d.formerStores = append(d.formerStores, former.store)
 		}
@@ -138,11 +160,11 @@ func (d *Disk) BeginImport(dataBytes uint64) error {
 	}
 	var stores []*Store
 	segmentBytes, liveBytes, addedBytes := map[*Store]int64{}, map[*Store]int64{}, map[*Store]int64{}
-	for _, g := range d.groups {
+	for index, g := range d.groups {
 		for _, r := range g.getVoters() {
 			stores = append(stores, r.store)
 			segmentBytes[r.store] += d.getSegmentBytes()
-			liveBytes[r.store] += g.estimateLiveBytes()
+			liveBytes[r.store] += d.segmentStates[index].liveBytes
 		}
 	}
 	for _, s := range stores {
@@ -187,9 +209,9 @@ func (d *Disk) DescribeWait() string {
 	if d.isDeleted {
 		return fmt.Sprintf("disk %q was deleted, and only outdated records have it; delete its VM, if it has one, and run `disk delete %[1]s`", d.Name)
 	}
-	for _, g := range d.groups {
+	for index, g := range d.groups {
 		if g.isWaiting {
-			return fmt.Sprintf("segment %d of disk %q has no quorum: %s", g.index, d.Name, g.describeProblem())
+			return fmt.Sprintf("segment %d of disk %q has no quorum: %s", index, d.Name, g.describeProblem())
 		}
 	}
 	return ""

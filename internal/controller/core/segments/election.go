@@ -52,7 +52,7 @@ func (m *Manager) endElection(g *group) {
 }
 
 func (m *Manager) sendToVoters(g *group, successor []byte) {
-	proposal := &nodepb.SuccessorProposal{Configuration: m.signConfiguration(g), Ballot: g.election.ballot, Successor: successor}
+	proposal := &nodepb.SuccessorProposal{Configuration: m.signConfiguration(g.segmentID), Ballot: g.election.ballot, Successor: successor}
 	for slot := range g.getVoters() {
 		if r := &g.replicas[slot]; r.isCurrent() {
 			box := m.getOutbox(r.store)

@@ -16,9 +16,10 @@ import (
 // restoredGenerationStep puts a recovery above those that restored records lack.
 const restoredGenerationStep = 16
 
-// getNextGeneration returns the generation of a recovery of g.
-func (g *group) getNextGeneration() uint32 {
-	if g.disk.MayLackRecoveries {
+// getNextGeneration returns the generation of a recovery of the segment.
+func (id segmentID) getNextGeneration() uint32 {
+	g := id.getGroup()
+	if id.disk.MayLackRecoveries {
 		return vdisk.GetGeneration(g.Version) + restoredGenerationStep
 	}
 	return vdisk.GetGeneration(g.Version) + 1

@@ -15,11 +15,13 @@ import (
 const learnerIndex = vdisk.LearnerIndex
 
 // group is a replica group: one chain of configurations, and what its members have reported.
-// Each serves one segment. Only tokens.go and the commands depend on which.
+// It serves one segment, unless it is shared.
 type group struct {
 	*record.Segment
-	disk  *Disk
-	index uint32
+	segmentID
+	// sharing is nil unless the group is shared.
+	sharing *sharing
+	copyset *copyset
 
 	isQueued, isBlocked, isDegraded, isWaiting bool
 
@@ -30,8 +32,6 @@ type group struct {
 	awaitedFormerStore string
 	// isFormerDirectoryReplaced is true if that store is connected with another incarnation than the replica's.
 	isFormerDirectoryReplaced bool
-	// liveBytes is the data of a complete replica.
-	liveBytes int64
 	// hasCheckedVoters is true once this term knows of every successor that an earlier one may have had chosen.
 	hasCheckedVoters bool
 	// election and move are nil unless one is in progress.
@@ -205,20 +205,30 @@ func (g *group) describeProblem() string {
 	return strings.Join(problems, "; ")
 }
 
-func (m *Manager) attachReplica(g *group, index int, state replicaState) {
+func (m *Manager) linkReplica(g *group, index int, state replicaState) *Store {
 	s := m.GetOrAddStore(getMember(g.Segment, index).Store)
 	g.replicas[index] = replica{group: g, store: s, listIndex: int32(len(s.replicas)), index: uint8(index), replicaState: state}
 	s.replicas = append(s.replicas, &g.replicas[index])
-	m.updateStoreOrder(s, g.disk.getSegmentBytes())
+	return s
+}
+
+// attachReplica is linkReplica for a new member of a group that is not shared.
+func (m *Manager) attachReplica(g *group, index int, state replicaState) {
+	s := m.linkReplica(g, index, state)
+	m.addLoad(s, g.disk, 1)
 	g.removeFormerReplica(s)
 }
 
 func (m *Manager) detachReplica(r *replica) {
+	m.addLoad(r.store, r.group.disk, -1)
+	r.unlink()
+}
+
+func (r *replica) unlink() {
 	s := r.store
 	last := s.replicas[len(s.replicas)-1]
 	s.replicas[r.listIndex], last.listIndex = last, r.listIndex
 	s.replicas = s.replicas[:len(s.replicas)-1]
-	m.updateStoreOrder(s, -r.group.disk.getSegmentBytes())
 	updateFlag(&r.isCountedAsIsolated, false, &s.isolatedCount)
 	*r = replica{}
 }
@@ -264,7 +274,7 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 		isAbandoned := !r.store.isPresent() && slices.Contains(r.store.AbandonedIncarnations, getMember(previous, index).Incarnation)
 		if index != learnerIndex && !isAbandoned && !slices.Contains(g.ReplacedStores, r.store.Name) {
 			g.edit().ReplacedStores = append(g.ReplacedStores, r.store.Name)
-			r.store.evictionTime, r.store.unreportedFreedBytes = m.config.GetTime(), g.estimateLiveBytes()
+			r.store.evictionTime, r.store.unreportedFreedBytes = m.config.GetTime(), g.getLiveBytes()
 		}
 	}
 	if next.RecoveryGrantNumber != 0 {
@@ -283,7 +293,26 @@ func (m *Manager) addReplacedCounts(g *group, delta int) {
 	}
 }
 
-func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) {
+// parseReport returns the state of r after report.
+func (r *replica) parseReport(report *nodepb.SegmentReport) replicaState {
+	state := r.replicaState
+	state.reportedVersion, state.awaitedGrantNumber = report.ConfigurationVersion, report.AwaitedGrantNumber
+	// A report from before the store rejoined describes its previous replica.
+	state.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
+	state.isCopied, state.isBehind = report.IsCopied, report.IsBehind
+	state.hasAcceptance, state.isUnverified, state.isOutOfSpace = report.AcceptedBallot != 0, report.IsUnverified, report.IsOutOfSpace
+	state.unreachableMembers, state.isUnreachableFromHost = report.UnreachableMembers, report.IsUnreachableFromHost
+	state.membersWithoutHost = report.MembersWithoutHost
+	state.applyDamageReport(report)
+	return state
+}
+
+func (m *Manager) applyReport(s *Store, id segmentID, report *nodepb.SegmentReport) {
+	if id.getGroup().findSteadyReplica(s, report) != nil {
+		id.setLiveBytes(report.LiveBytes)
+		return
+	}
+	g := m.splitSegment(id)
 	if len(report.Configuration) > 0 && report.ConfigurationVersion > g.Version {
 		m.adoptConfiguration(g, report.Configuration)
 	}
@@ -300,16 +329,9 @@ func (m *Manager) applyReport(s *Store, g *group, report *nodepb.SegmentReport) 
 		if r.store != s {
 			continue
 		}
-		r.reportedVersion, r.awaitedGrantNumber = report.ConfigurationVersion, report.AwaitedGrantNumber
-		// A report from before the store rejoined describes its previous replica.
-		r.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
-		r.isCopied, r.isBehind = report.IsCopied, report.IsBehind
-		r.hasAcceptance, r.isUnverified, r.isOutOfSpace = report.AcceptedBallot != 0, report.IsUnverified, report.IsOutOfSpace
-		r.unreachableMembers, r.isUnreachableFromHost = report.UnreachableMembers, report.IsUnreachableFromHost
-		r.membersWithoutHost = report.MembersWithoutHost
-		r.applyDamageReport(report)
-		if r.hasData() && (!r.isBehind || g.liveBytes == 0) {
-			g.liveBytes = int64(min(report.LiveBytes, 2*uint64(g.disk.getSegmentBytes())))
+		r.replicaState = r.parseReport(report)
+		if r.hasData() && (!r.isBehind || id.getLiveBytes() == 0) {
+			id.setLiveBytes(report.LiveBytes)
 		}
 		if g.election != nil && index != learnerIndex && r.isCurrent() && r.reportedVersion == g.Version {
 			m.applyAcceptorState(g, r, report)
@@ -341,6 +363,10 @@ func (g *group) isRecordStale() bool {
 }
 
 func (m *Manager) reconcileGroup(g *group) {
+	if g.isShared() {
+		m.reconcileSharedGroup(g)
+		return
+	}
 	if g.disk.isDeleted {
 		return
 	}
@@ -364,13 +390,32 @@ func (m *Manager) reconcileGroup(g *group) {
 	m.reconcileDamage(g)
 	m.releaseAwaitedVoter(g)
 	g.updateIsolation()
-	isDegraded := g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.hasDamage() || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
-	updateFlag(&g.isDegraded, isDegraded, &m.counts.DegradedSegments)
-	updateFlag(&g.isWaiting, g.countSlots((*replica).canWrite) < vdisk.Quorum, &m.counts.WaitingSegments)
+	m.updateHealth(g)
 	if len(g.formerReplicas)+len(g.ReplacedStores)+len(g.ReplacedVoters) > 0 {
 		m.reconcileFormerReplicas(g)
 	}
 	m.config.NotifyDisk(g.disk.Id, false)
+	if g.canShare() {
+		m.shareGroup(g)
+	}
+}
+
+func (m *Manager) updateHealth(g *group) {
+	m.addSegmentCounts(g, -g.countSegments())
+	g.isDegraded = g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.hasDamage() || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
+	g.isWaiting = g.countSlots((*replica).canWrite) < vdisk.Quorum
+	m.addSegmentCounts(g, g.countSegments())
+}
+
+// addSegmentCounts counts delta more segments with the health of g.
+func (m *Manager) addSegmentCounts(g *group, delta int) {
+	m.counts.Segments += delta
+	if g.isDegraded {
+		m.counts.DegradedSegments += delta
+	}
+	if g.isWaiting {
+		m.counts.WaitingSegments += delta
+	}
 }
 
 // reconcileFormerReplicas sends the configuration to the stores that it does not name.

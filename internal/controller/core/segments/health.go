@@ -149,7 +149,7 @@ func (m *Manager) setHeartbeat(s *Store, heartbeat *nodepb.StoreHeartbeat) {
 
 func (m *Manager) noteHealthChange(s *Store) {
 	if problem := s.describeProblem(); problem != "" {
-		m.config.Logger.Warn("a store node is unhealthy", "store", s.Name, "problem", problem, "segments", len(s.replicas))
+		m.config.Logger.Warn("a store node is unhealthy", "store", s.Name, "problem", problem, "segments", s.segmentCount)
 	} else {
 		m.config.Logger.Info("a store node is healthy again", "store", s.Name)
 	}
@@ -250,7 +250,7 @@ func (m *Manager) updateReplacement(s *Store, elapsed time.Duration, mayFail boo
 		return false
 	}
 	if !s.IsRemoved {
-		m.config.Logger.Warn("replacing the replicas of a store node", "store", s.Name, "problem", s.describeProblem(), "segments", len(s.replicas))
+		m.config.Logger.Warn("replacing the replicas of a store node", "store", s.Name, "problem", s.describeProblem(), "segments", s.segmentCount)
 	}
 	m.updateStoreOrder(s, 0)
 	m.queueGroupsOf(s)

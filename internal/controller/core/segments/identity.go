@@ -117,7 +117,7 @@ func (m *Manager) findRefusalCause(name string, hello *nodepb.StoreHello, result
 func (m *Manager) setIncarnation(s *Store, position, recoveredPosition *nodepb.StorePosition) {
 	if s.Position != nil && s.Position.Incarnation != position.Incarnation {
 		m.config.Logger.Warn("a store node has another incarnation", "store", s.Name,
-			"has_returned", s.findIncarnation(position.Incarnation) != nil, "segments", len(s.replicas))
+			"has_returned", s.findIncarnation(position.Incarnation) != nil, "segments", s.segmentCount)
 		s.edit().FormerIncarnations = slices.DeleteFunc(append(s.FormerIncarnations, s.findIncarnation(s.Position.Incarnation)),
 			func(former *record.FormerIncarnation) bool {
 				return former.Position.GetIncarnation() == position.Incarnation

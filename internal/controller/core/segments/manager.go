@@ -96,6 +96,12 @@ type Manager struct {
 	// orphanDiskIDs has every disk that some store has had among its orphans.
 	orphanDiskIDs map[uint64]bool
 
+	// Both have every shared group.
+	sharedGroups         map[record.SegmentKey]*group
+	sharedGroupsByRecord map[*record.Segment]*group
+	helloCount           uint32
+	copysets             map[copysetKey]*copyset
+
 	queuedGroups []*group
 	// blockedGroups wait for something that does not queue them, such as free space.
 	blockedGroups []*group
@@ -113,6 +119,7 @@ func New(config Config, stores []*record.Store) *Manager {
 	m := &Manager{
 		config: config, disks: map[uint64]*Disk{},
 		incarnations: map[uint64]*Store{}, surveys: map[uint64]*Survey{}, orphanDiskIDs: map[uint64]bool{},
+		sharedGroups: map[record.SegmentKey]*group{}, sharedGroupsByRecord: map[*record.Segment]*group{}, copysets: map[copysetKey]*copyset{},
 		storeOrder:      btree.NewBTreeGOptions(isStorePreferred, btree.Options{NoLocks: true}),
 		healthCheckTime: config.GetTime(), waitLogTime: config.GetTime(),
 	}

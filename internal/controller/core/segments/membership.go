@@ -41,6 +41,13 @@ func (g *group) newIdenticalSuccessor() *record.Segment {
 	return next
 }
 
+// newJointSuccessor returns the next version, in which target is the learner of slot.
+func (g *group) newJointSuccessor(slot int, target *Store) *record.Segment {
+	next := g.newSuccessor()
+	next.Learner, next.LearnerSlot = target.newMember(next.Version), uint32(slot)
+	return next
+}
+
 // chooseSuccessor returns the version to propose, or nil.
 func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 	if g.Learner != nil {
@@ -48,9 +55,7 @@ func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 			return next
 		}
 	} else if slot, target := m.chooseMove(g); target != nil {
-		next := g.newSuccessor()
-		next.Learner, next.LearnerSlot = target.newMember(next.Version), uint32(slot)
-		return next
+		return g.newJointSuccessor(slot, target)
 	}
 	if g.countVoters(func(r *replica) bool { return r.isVoting() && r.hasAcceptance }) > 0 {
 		// An earlier election may have chosen a successor. Left unfinished, it would replace the next urgent one, and block surveys.
@@ -121,6 +126,12 @@ func (m *Manager) shouldAbandonMove(g *group) bool {
 	return true
 }
 
+// mustReplace reports whether the voter in slot has to move to another store.
+func (g *group) mustReplace(slot int) bool {
+	s := g.replicas[slot].store
+	return s.isDead || s.hasDeletedDisk(g.disk) || s.IsRemoved || s.isFailing || g.findDomainPeer(slot) != nil
+}
+
 // chooseMove returns a slot whose voter is to be replaced and the store to replace it with, or a nil store.
 // The other two must vote: they are the sources, and no request then depends on the new member.
 func (m *Manager) chooseMove(g *group) (slot int, target *Store) {
@@ -134,7 +145,7 @@ func (m *Manager) chooseMove(g *group) (slot int, target *Store) {
 			continue // Its replacement by discarded voters would hide a recovery that it has survived.
 		}
 		isLost := s.isPresent() && !r.isCurrent()
-		mustLeave := s.isDead || s.hasDeletedDisk(g.disk) || s.IsRemoved || s.isFailing || g.findDomainPeer(slot) != nil || g.liveBytes > 0 && m.needsEviction(s)
+		mustLeave := g.mustReplace(slot) || g.getLiveBytes() > 0 && m.needsEviction(s)
 		if mustLeave {
 			target = m.chooseTarget(g, slot)
 		}

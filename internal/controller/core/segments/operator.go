@@ -38,14 +38,14 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 	}
 	targets := slices.DeleteFunc(m.stores.Values(), func(other *Store) bool { return other == s })
 	spareStores := slices.DeleteFunc(slices.Clone(targets), func(other *Store) bool { return !other.hasSpareSpace() })
-	for _, r := range s.replicas {
+	for r, id := range s.iterateReplicas() {
 		first, second := r.group.getPeers(int(r.index))
 		isTarget := func(other *Store) bool {
-			return r.allowsDomainOf(other) && m.canReceiveRemoval(other, r.group.estimateLiveBytes(), spareStores)
+			return r.allowsDomainOf(other) && m.canReceiveRemoval(other, id.getLiveBytes(), spareStores)
 		}
 		if r.group.Learner == nil && !slices.ContainsFunc(targets, isTarget) {
 			return fmt.Sprintf("segment %d of disk %q needs a connected store node with free space outside the failure domains of %s and %s",
-				r.group.index, r.group.disk.Name, first.store.Name, second.store.Name)
+				id.index, id.disk.Name, first.store.Name, second.store.Name)
 		}
 	}
 	if missingBytes := m.estimateRemovalShortfall(s, targets); missingBytes > 0 {
@@ -58,11 +58,11 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 // It is zero while a size is unknown or changing, and if a segment of s is degraded, which a partial removal may repair.
 func (m *Manager) estimateRemovalShortfall(s *Store, targets []*Store) int64 {
 	var missingBytes int64
-	for _, r := range s.replicas {
+	for r, id := range s.iterateReplicas() {
 		if r.group.isDegraded || r.group.move != nil || !s.isPresent() || s.heartbeat.GetDiskError() != "" {
 			return 0
 		}
-		missingBytes += r.group.estimateLiveBytes()
+		missingBytes += id.getLiveBytes()
 	}
 	missingBytes = min(missingBytes, s.getLiveBytes())
 	// A target that may hold no replica of s helps only by taking evictions from those that may.
@@ -98,12 +98,14 @@ func (m *Manager) canReceiveRemoval(s *Store, liveBytes int64, spareStores []*St
 	case m.getTimeSince(s.evictionTime) < freedSpaceTimeout && !s.exceedsShare(liveBytes-s.unreportedFreedBytes, share):
 		return true
 	}
-	return len(spareStores) > 0 && slices.ContainsFunc(s.replicas, func(r *replica) bool {
-		evictedBytes := r.group.liveBytes
-		return evictedBytes > 0 && slices.ContainsFunc(spareStores, func(spare *Store) bool {
+	for r, id := range s.iterateReplicas() {
+		if evictedBytes := id.getLiveBytes(); evictedBytes > 0 && slices.ContainsFunc(spareStores, func(spare *Store) bool {
 			return spare != s && r.allowsDomainOf(spare) && !spare.exceedsShare(evictedBytes, moveShare)
-		})
-	})
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Store) hasSpareSpace() bool {
@@ -233,8 +235,8 @@ func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 			view.RebuildingSegmentCount++
 		}
 		if g := r.group; r.index != learnerIndex || g.replicas[g.LearnerSlot].store != s {
-			if view.SegmentCount++; g.isDegraded {
-				view.DegradedSegmentCount++
+			if view.SegmentCount += uint32(g.countSegments()); g.isDegraded {
+				view.DegradedSegmentCount += uint32(g.countSegments())
 			}
 		}
 	}
@@ -254,7 +256,7 @@ func (m *Manager) describeStalledRemoval(s *Store) string {
 	r := s.replicas[0]
 	first, second := r.group.getPeers(int(r.index))
 	return "cannot be emptied now: " + cmp.Or(m.findRemovalObstacle(s), first.describeProblem(), second.describeProblem(),
-		fmt.Sprintf("no other store node can take the %d bytes of segment %d of disk %q; it needs a healthy one with space that is not in maintenance", r.group.estimateLiveBytes(), r.group.index, r.group.disk.Name))
+		fmt.Sprintf("no other store node can take the %d bytes of segment %d of disk %q; it needs a healthy one with space that is not in maintenance", r.group.getLiveBytes(), r.group.index, r.group.disk.Name))
 }
 
 func (s *Store) getState() apiv1.StoreState {

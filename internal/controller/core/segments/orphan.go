@@ -38,7 +38,7 @@ func (m *Manager) claimOrphans(d *Disk) {
 			if int(index) < len(d.groups) {
 				// Adopting a configuration would end the caller's atomic write. The store is asked again.
 				reports[index].Configuration = nil
-				m.applyReport(s, d.groups[index], reports[index])
+				m.applyReport(s, segmentID{d, index}, reports[index])
 			}
 		}
 	}

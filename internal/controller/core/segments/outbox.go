@@ -20,7 +20,7 @@ type outbox struct {
 }
 
 type installation struct {
-	group   *group
+	segmentID
 	version uint32
 	// isDrop is set if the configuration is to make the store drop its replica.
 	isDrop bool
@@ -40,7 +40,7 @@ func (m *Manager) getOutbox(s *Store) *outbox {
 
 func (m *Manager) queueInstallation(s *Store, g *group, isDrop bool) {
 	box := m.getOutbox(s)
-	box.installations = append(box.installations, installation{group: g, version: g.Version, isDrop: isDrop})
+	box.installations = append(box.installations, installation{segmentID: g.segmentID, version: g.Version, isDrop: isDrop})
 }
 
 func (m *Manager) queueDiskDeletion(s *Store, diskID uint64) {
@@ -67,14 +67,17 @@ func (m *Manager) flushOutbox(s *Store) {
 	s.outbox = nil
 	var tokens [][]byte
 	for _, next := range box.installations {
-		switch g := next.group; {
-		case g.disk.isDeleted:
+		if next.disk.isDeleted {
+			continue
+		}
+		switch g := next.getGroup(); {
 		case g.Version == 0:
 			// No token has this version. A description also has the node's configuration.
 			m.requestDescription(s, &nodepb.DescribeSegments{DiskId: g.disk.Id})
 		case g.Version == next.version && (!next.isDrop || g.isComplete()):
-			tokens = append(tokens, m.signConfiguration(g))
+			tokens = append(tokens, m.signConfiguration(next.segmentID))
 		case next.isDrop && !g.hasMember(s):
+			g = m.splitSegment(next.segmentID)
 			g.formerReplicas = append(g.formerReplicas, formerReplica{store: s})
 		}
 	}

@@ -39,8 +39,8 @@ type move struct {
 	// source is nil if the member that it replaces is gone.
 	source, target *Store
 	reservedBytes  int64
-	// proposedBytes counts toward the assigned bytes of target until that is a member.
-	proposedBytes int64
+	// proposedLoad counts toward the load of target until that is a member.
+	proposedLoad int64
 	// failureTime is when the learner stopped making progress, or zero.
 	failureTime time.Time
 }
@@ -94,21 +94,36 @@ func (m *Manager) queueEviction(s *Store) {
 	const candidateCount = 8
 	if len(s.replicas) > 0 && m.needsEviction(s) {
 		for range candidateCount {
-			m.queueGroup(s.replicas[m.config.Random.IntN(len(s.replicas))].group)
+			segments := slices.Collect(s.replicas[m.config.Random.IntN(len(s.replicas))].group.iterateSegments())
+			m.queueGroup(m.splitSegment(segments[m.config.Random.IntN(len(segments))]))
 		}
 	}
 }
 
-func isStorePreferred(a, b *Store) bool {
-	return cmp.Or(cmp.Compare(a.assignedBytes, b.assignedBytes), cmp.Compare(a.tieBreaker, b.tieBreaker), cmp.Compare(a.Name, b.Name)) < 0
+// getLoad returns what a segment adds to Store.load. Without the limit, a few empty segments of
+// a huge disk would send all small disks to the three stores that have one segment less.
+func getLoad(segmentBytes int64) int64 { return min(segmentBytes, 16<<30) }
+
+// addLoad counts delta more segments of d on s.
+func (m *Manager) addLoad(s *Store, d *Disk, delta int) {
+	s.segmentCount += delta
+	m.updateStoreOrder(s, int64(delta)*getLoad(d.getSegmentBytes()))
 }
 
-// updateStoreOrder changes the store's assigned bytes, and its entry in storeOrder.
-func (m *Manager) updateStoreOrder(s *Store, deltaBytes int64) {
+func (m *Manager) isPreferredTarget(s *Store) bool {
+	return s.isResponsive() && m.getTimeSince(s.failedMoveTime) > failedMoveBackoff
+}
+
+func isStorePreferred(a, b *Store) bool {
+	return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.tieBreaker, b.tieBreaker), cmp.Compare(a.Name, b.Name)) < 0
+}
+
+// updateStoreOrder changes the store's load, and its entry in storeOrder.
+func (m *Manager) updateStoreOrder(s *Store, delta int64) {
 	if s.isOrdered {
 		m.storeOrder.Delete(s)
 	}
-	s.assignedBytes += deltaBytes
+	s.load += delta
 	if s.isOrdered = s.canWrite() && !s.IsRemoved; s.isOrdered {
 		s.tieBreaker = computeTieBreaker(s)
 		m.storeOrder.Set(s)
@@ -118,10 +133,10 @@ func (m *Manager) updateStoreOrder(s *Store, deltaBytes int64) {
 // computeTieBreaker gives each level of load another order. With one order the same three
 // stores would share all their segments, and a rebuild could use neither peer as a target.
 func computeTieBreaker(s *Store) uint64 {
-	if s.assignedBytes == 0 {
+	if s.load == 0 {
 		return 0
 	}
-	return rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(s.Name))), uint64(s.assignedBytes)).Uint64()
+	return rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(s.Name))), uint64(s.load)).Uint64()
 }
 
 // extendMembers adds the least loaded stores that isAllowed accepts, each in a failure domain of
@@ -129,7 +144,7 @@ func computeTieBreaker(s *Store) uint64 {
 func (m *Manager) extendMembers(members []*Store, isAllowed func(*Store) bool) []*Store {
 	for _, isStrict := range [...]bool{true, false} {
 		m.storeOrder.Scan(func(candidate *Store) bool {
-			if len(members) < vdisk.ReplicaCount && (!isStrict || candidate.isResponsive() && m.getTimeSince(candidate.failedMoveTime) > failedMoveBackoff) &&
+			if len(members) < vdisk.ReplicaCount && (!isStrict || m.isPreferredTarget(candidate)) &&
 				!slices.ContainsFunc(members, candidate.sharesDomain) && isAllowed(candidate) {
 				members = append(members, candidate)
 			}
@@ -146,9 +161,10 @@ func (m *Manager) mayStop(s *Store) bool {
 
 // chooseNewMembers returns the members of a new segment among the stores that hasSpace accepts. At most one may stop.
 func (m *Manager) chooseNewMembers(hasSpace func(*Store) bool) ([]*Store, error) {
-	members := m.extendMembers(nil, func(s *Store) bool { return hasSpace(s) && !m.mayStop(s) })
+	isAllowed := func(s *Store) bool { return hasSpace(s) && !m.mayStop(s) }
+	members := m.extendMembers(nil, isAllowed)
 	if len(members) == vdisk.ReplicaCount {
-		return members, nil
+		return m.limitCopysets(members, isAllowed), nil
 	}
 	stableCount := len(members)
 	switch members = m.extendMembers(members, hasSpace); {
@@ -165,24 +181,17 @@ func newStoppingMembersError(first, second *Store) error {
 		first.Name, second.Name)
 }
 
-// estimateLiveBytes assumes an average replica if the members are of a release that reports no sizes.
-func (g *group) estimateLiveBytes() int64 {
-	estimate := g.liveBytes
-	for _, r := range g.getVoters() {
-		if s := r.store; g.liveBytes == 0 && s.heartbeat != nil && s.heartbeat.LiveBytes == nil {
-			estimate = max(estimate, min(s.getLiveBytes()/int64(len(s.replicas)), g.disk.getSegmentBytes()))
-		}
-	}
-	return estimate
+// canReplace reports whether s may become the voter of slot, apart from its space and its failure domain.
+func (m *Manager) canReplace(g *group, slot int, s *Store) bool {
+	first, second := g.getPeers(slot)
+	return s != g.replicas[slot].store && !s.isFailing && !s.hasDeletedDisk(g.disk) && s.heartbeat != nil && !m.isOutagePlanned(s) &&
+		(!m.mayStop(s) || !m.mayStop(first.store) && !m.mayStop(second.store))
 }
 
 // findTarget returns the preferred store for slot among those that isAllowed accepts, or nil.
 func (m *Manager) findTarget(g *group, slot int, isAllowed func(*Store) bool) *Store {
 	first, second := g.getPeers(slot)
-	members := m.extendMembers([]*Store{first.store, second.store}, func(s *Store) bool {
-		return s != g.replicas[slot].store && !s.isFailing && !s.hasDeletedDisk(g.disk) && s.heartbeat != nil && isAllowed(s) && !m.isOutagePlanned(s) &&
-			(!m.mayStop(s) || !m.mayStop(first.store) && !m.mayStop(second.store))
-	})
+	members := m.extendMembers([]*Store{first.store, second.store}, func(s *Store) bool { return isAllowed(s) && m.canReplace(g, slot, s) })
 	if len(members) < vdisk.ReplicaCount {
 		return nil
 	}
@@ -192,7 +201,7 @@ func (m *Manager) findTarget(g *group, slot int, isAllowed func(*Store) bool) *S
 // chooseTarget returns a store that can take over slot now, or nil. If a removal
 // finds no store with space, it asks one to give up replicas of other groups.
 func (m *Manager) chooseTarget(g *group, slot int) *Store {
-	source, liveBytes := g.replicas[slot].store, g.estimateLiveBytes()
+	source, liveBytes := g.replicas[slot].store, g.getLiveBytes()
 	hasSpace := func(s *Store) bool { return s.hasSpace(liveBytes, moveShare) }
 	if source.IsRemoved && m.findTarget(g, slot, hasSpace) == nil {
 		hasSpace = func(s *Store) bool { return s.hasSpace(liveBytes, s.getMoveShare(source)) }
@@ -201,7 +210,18 @@ func (m *Manager) chooseTarget(g *group, slot int) *Store {
 			s.spaceRequestTime = m.config.GetTime()
 		}
 	}
-	return m.findTarget(g, slot, func(s *Store) bool { return s.incomingCount < m.config.MaxRebuilds && hasSpace(s) })
+	maxIncomingCount := m.config.MaxRebuilds
+	if first, _ := g.getPeers(slot); !first.store.hasFewCopysets() {
+		// The segments of a copyset stay together, and wait for their turn. A target takes one copyset at a time.
+		if s := m.findCopysetTarget(g, slot, hasSpace); s == nil {
+			maxIncomingCount = 1
+		} else if s.incomingCount < maxIncomingCount {
+			return s
+		} else {
+			return nil
+		}
+	}
+	return m.findTarget(g, slot, func(s *Store) bool { return s.incomingCount < maxIncomingCount && hasSpace(s) })
 }
 
 // findMove returns the ends of the group's running or proposed move. The target is nil if there is none.
@@ -226,24 +246,25 @@ func (m *Manager) findMove(g *group) (source, target *Store) {
 // updateMove keeps the stores' reservations equal to the group's move.
 func (m *Manager) updateMove(g *group) {
 	source, target := m.findMove(g)
-	var proposedBytes int64
+	var proposedLoad int64
 	if target != nil && !g.hasMember(target) {
-		proposedBytes = g.disk.getSegmentBytes()
+		proposedLoad = getLoad(g.disk.getSegmentBytes())
 	}
-	if g.move != nil && (g.move.target != target || g.move.proposedBytes != proposedBytes) {
+	if g.move != nil && (g.move.target != target || g.move.proposedLoad != proposedLoad) {
 		m.addReservation(g.move, -1)
 		g.move = nil
 	}
 	if g.move == nil && target != nil {
-		g.move = &move{source: source, target: target, reservedBytes: g.estimateLiveBytes(), proposedBytes: proposedBytes}
+		g.move = &move{source: source, target: target, reservedBytes: g.getLiveBytes(), proposedLoad: proposedLoad}
 		m.addReservation(g.move, 1)
 	}
+	m.setCopyset(g, source, target)
 }
 
 func (m *Manager) addReservation(reserved *move, delta int) {
 	reserved.target.incomingCount += delta
 	reserved.target.reservedBytes += int64(delta) * reserved.reservedBytes
-	m.updateStoreOrder(reserved.target, int64(delta)*reserved.proposedBytes)
+	m.updateStoreOrder(reserved.target, int64(delta)*reserved.proposedLoad)
 	if source := reserved.source; source != nil {
 		source.outgoingCount, source.moveEndTime = source.outgoingCount+delta, m.config.GetTime()
 	}

@@ -20,7 +20,7 @@ type Recovery struct {
 }
 
 type groupRecovery struct {
-	group *group
+	segmentID
 	// members begins with the survivors.
 	members       []*Store
 	survivorCount int
@@ -33,19 +33,20 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 	digest := sha256.New()
 	isUsed, config := map[string]bool{}, newConfig(d.Disk)
 	layout := config.GetLayout()
-	for _, g := range d.groups {
+	for index, g := range d.groups {
+		id := segmentID{d, uint32(index)}
 		if g.hasUsableQuorum() {
 			continue
 		}
-		found := slices.DeleteFunc(slices.Clone(survey.replicas[g.index]), func(r surveyedReplica) bool { return r.isEmpty })
+		found := slices.DeleteFunc(slices.Clone(survey.replicas[id.index]), func(r surveyedReplica) bool { return r.isEmpty })
 		survivors := selectSurvivors(found, allowedNames)
 		// The survey has given the record the highest version that any store has.
-		recovered := groupRecovery{group: g, survivorCount: len(survivors), generation: g.getNextGeneration()}
+		recovered := groupRecovery{segmentID: id, survivorCount: len(survivors), generation: id.getNextGeneration()}
 		for _, r := range found {
 			isUsed[r.store.Name] = true
 		}
 		view := &apiv1.SegmentRecovery{
-			Index: g.index, OffsetBytes: uint64(g.index) * layout.UnitBytes, SizeBytes: layout.GetSegmentBlocks(int(g.index)) * vdisk.BlockBytes,
+			Index: id.index, OffsetBytes: uint64(id.index) * layout.UnitBytes, SizeBytes: layout.GetSegmentBlocks(int(id.index)) * vdisk.BlockBytes,
 			StripeBytes: d.StripeBytes, StrideBytes: d.StripeBytes * uint64(layout.SegmentCount),
 			Problem: g.describeProblem(), PossibleLoss: describeLoss(survivors, found),
 		}
@@ -57,11 +58,11 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 		}
 		// The later segments must see this one's load.
 		for _, s := range recovered.members[len(survivors):] {
-			m.updateStoreOrder(s, d.getSegmentBytes())
-			defer m.updateStoreOrder(s, -d.getSegmentBytes())
+			m.updateStoreOrder(s, getLoad(d.getSegmentBytes()))
+			defer m.updateStoreOrder(s, -getLoad(d.getSegmentBytes()))
 		}
 		plan.groups, plan.View.Segments = append(plan.groups, recovered), append(plan.View.Segments, view)
-		fmt.Fprintln(digest, d.Id, g.index, g.Version, listConfirmedProperties(survivors, found))
+		fmt.Fprintln(digest, d.Id, id.index, g.Version, listConfirmedProperties(survivors, found))
 	}
 	if len(plan.groups) == 0 {
 		return plan, nil
@@ -88,20 +89,20 @@ func listConfirmedProperties(survivors, found []surveyedReplica) (properties []s
 }
 
 func (m *Manager) completeRecoveredMembers(recovered *groupRecovery) error {
-	g := recovered.group
+	g, id := recovered.getGroup(), recovered.segmentID
 	if recovered.generation > vdisk.MaxGeneration {
-		return fmt.Errorf("segment %d of disk %q cannot be recovered again: its generation would exceed %d", g.index, g.disk.Name, vdisk.MaxGeneration)
+		return fmt.Errorf("segment %d of disk %q cannot be recovered again: its generation would exceed %d", id.index, id.disk.Name, vdisk.MaxGeneration)
 	}
 	// A node that had the segment before it was wiped has had the space for it.
 	hasSpace := func(s *Store) bool {
-		return !s.hasDeletedDisk(g.disk) && (g.hasMember(s) || s.hasSpace(g.estimateLiveBytes(), moveShare))
+		return !s.hasDeletedDisk(id.disk) && (g.hasMember(s) || s.hasSpace(id.getLiveBytes(), moveShare))
 	}
 	recovered.members = m.extendMembers(recovered.members, func(s *Store) bool { return hasSpace(s) && !m.mayStop(s) })
 	stableCount := len(recovered.members)
 	recovered.members = m.extendMembers(recovered.members, hasSpace)
 	if len(recovered.members) < vdisk.ReplicaCount {
 		return fmt.Errorf("segment %d of disk %q needs connected store nodes with free space in %d failure domains, and there are %d: %s",
-			g.index, g.disk.Name, vdisk.ReplicaCount, len(recovered.members), g.describeProblem())
+			id.index, id.disk.Name, vdisk.ReplicaCount, len(recovered.members), g.describeProblem())
 	}
 	if stopping := slices.DeleteFunc(slices.Clone(recovered.members), func(s *Store) bool { return !m.mayStop(s) }); len(stopping) > 1 && stableCount < vdisk.ReplicaCount {
 		return newStoppingMembersError(stopping[0], stopping[1])
@@ -171,6 +172,6 @@ func (m *Manager) ApplyRecovery(plan *Recovery, grantNumber uint32) {
 		for _, s := range recovered.members {
 			next.Members = append(next.Members, s.newMember(next.Version))
 		}
-		m.setConfiguration(recovered.group, next)
+		m.setConfiguration(m.splitSegment(recovered.segmentID), next)
 	}
 }

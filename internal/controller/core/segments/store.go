@@ -35,14 +35,16 @@ type Store struct {
 	savedLogPosition uint64
 	positionSaveTime time.Time
 
-	// replicas are its memberships, in no order.
-	replicas []*replica
+	// replicas are its memberships in groups, in no order. Those have segmentCount segments.
+	replicas     []*replica
+	segmentCount int
+	copysets     []*copyset
 	// orphans are its replicas of disks that have no record, by disk id and segment index.
 	orphans map[uint64]map[uint32]*nodepb.SegmentReport
 	// lastOrphans are those of its latest session that has ended.
 	lastOrphans map[uint64]map[uint32]*nodepb.SegmentReport
-	// assignedBytes is the size of its segments, and reservedBytes the data that moves and imports will add.
-	assignedBytes, reservedBytes int64
+	// load is the sum of getLoad over its segments, and reservedBytes the data that moves and imports will add.
+	load, reservedBytes int64
 	// incomingCount and outgoingCount are the moves, proposed or running, to and from it.
 	incomingCount, outgoingCount int
 	// moveEndTime is when outgoingCount last changed.
@@ -54,7 +56,7 @@ type Store struct {
 	spaceRequestTime time.Time
 	// wasOverfull is set once it has been above evictionShare in this term.
 	wasOverfull bool
-	// tieBreaker orders the stores that have equal assignedBytes.
+	// tieBreaker orders the stores that have equal load.
 	tieBreaker uint64
 	// replacedCount is the number of groups that it has left and that have not had three voters since.
 	replacedCount int
@@ -142,7 +144,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	m.savePosition(s)
 	m.updateStoreOrder(s, 0)
 	m.queueGroupsOf(s)
-	m.applyReports(s, hello.Segments)
+	m.applyReports(s, m.applySteadyReports(s, hello.Segments))
 }
 
 // listOutdatedSegments returns AdmitStore.OutdatedSegments. A rollback that no heartbeat reveals may have undone a configuration.
@@ -150,20 +152,25 @@ func (m *Manager) listOutdatedSegments(s *Store, reports []*nodepb.SegmentReport
 	if s == nil {
 		return nil
 	}
-	isVisited := map[*group]bool{}
-	visitGroup := func(g *group, reportedVersion uint32) {
-		if !isVisited[g] && g.Version > max(1, reportedVersion) {
-			outdated = append(outdated, &nodepb.SegmentVersion{DiskId: g.disk.Id, Index: g.index, ConfigurationVersion: g.Version})
+	isVisited := map[segmentID]bool{}
+	visitSegment := func(id segmentID, reportedVersion uint32) {
+		if version := id.getGroup().Version; version > 1 && !isVisited[id] {
+			if isVisited[id] = true; version > reportedVersion {
+				outdated = append(outdated, &nodepb.SegmentVersion{DiskId: id.disk.Id, Index: id.index, ConfigurationVersion: version})
+			}
 		}
-		isVisited[g] = true
 	}
 	for _, report := range reports {
-		if d := m.disks[report.DiskId]; d != nil && int(report.Index) < len(d.groups) {
-			visitGroup(d.groups[report.Index], report.ConfigurationVersion)
+		if id, exists := m.findSegment(report); exists {
+			visitSegment(id, report.ConfigurationVersion)
 		}
 	}
 	for _, r := range s.replicas {
-		visitGroup(r.group, 0)
+		if r.group.Version > 1 {
+			for id := range r.group.iterateSegments() {
+				visitSegment(id, 0)
+			}
+		}
 	}
 	return outdated
 }
@@ -245,7 +252,7 @@ func (m *Manager) applyReports(s *Store, reports []*nodepb.SegmentReport) {
 		case report.IsDiskDeleted:
 			m.noteDeletedDisk(s, d)
 		case d != nil && int(report.Index) < len(d.groups):
-			m.applyReport(s, d.groups[report.Index], report)
+			m.applyReport(s, segmentID{d, report.Index}, report)
 		case d != nil:
 		case m.config.IsDiskDeleted(report.DiskId):
 			m.queueDiskDeletion(s, report.DiskId)

@@ -83,14 +83,19 @@ func (m *Manager) requestDescription(s *Store, request *nodepb.DescribeSegments)
 }
 
 // hasQuorum reports whether isCounted holds for a quorum of some segment.
-func (d *Disk) hasQuorum(isCounted func(*replica) bool) bool {
-	return slices.ContainsFunc(d.groups, func(g *group) bool { return g.countVoters(isCounted) >= vdisk.Quorum && !g.isRecordStale() })
+func (d *Disk) hasQuorum(isCounted func(segmentIndex uint32, r *replica) bool) bool {
+	for index, g := range d.groups {
+		if g.countVoters(func(r *replica) bool { return isCounted(uint32(index), r) }) >= vdisk.Quorum && !g.isRecordStale() {
+			return true
+		}
+	}
+	return false
 }
 
 // HasSurveyQuorum returns the HasQuorum that a survey would have now. A voter that has accepted
 // a successor does not count, since other nodes may have grants under that configuration.
 func (d *Disk) HasSurveyQuorum() bool {
-	return d.hasQuorum(func(r *replica) bool { return r.isVoting() && !r.hasAcceptance })
+	return d.hasQuorum(func(_ uint32, r *replica) bool { return r.isVoting() && !r.hasAcceptance })
 }
 
 // IsChangingConfiguration reports whether a segment is about to get a quorum without any further store node.
@@ -128,15 +133,15 @@ func (m *Manager) visitReportedReplicas(diskID uint64, visit func(s *Store, inde
 		}
 		return
 	}
-	for _, g := range d.groups {
+	for index, g := range d.groups {
 		for _, r := range g.getMembers() {
 			if r.reportedVersion != 0 {
-				visit(r.store, g.index, true)
+				visit(r.store, uint32(index), true)
 			}
 		}
 		for _, former := range g.formerReplicas {
 			if former.reportedVersion != 0 && former.store.IsConnected() && former.session == former.store.session {
-				visit(former.store, g.index, false)
+				visit(former.store, uint32(index), false)
 			}
 		}
 	}
@@ -207,8 +212,8 @@ func (survey *Survey) IsIncomplete() bool {
 // when a boot began under a lower number, and have spread to a quorum since, as in a rebuild.
 func (survey *Survey) GetSupersedingGrantNumber() uint32 { return survey.Fence.GrantNumber() }
 
-func (survey *Survey) hasVoter(r *replica) bool {
-	return slices.ContainsFunc(survey.replicas[r.group.index], func(found surveyedReplica) bool {
+func (survey *Survey) hasVoter(segmentIndex uint32, r *replica) bool {
+	return slices.ContainsFunc(survey.replicas[segmentIndex], func(found surveyedReplica) bool {
 		return found.store == r.store && found.isSettledVoter && found.config.Version == r.group.Version
 	})
 }
@@ -217,7 +222,8 @@ func (m *Manager) finishSurveyIfAnswered(requestID uint64) {
 	survey := m.surveys[requestID]
 	d := m.disks[survey.diskID]
 	for key := range survey.pending {
-		if !survey.endsAtQuorum || d == nil || int(key.index) >= len(d.groups) || d.groups[key.index].countVoters(survey.hasVoter) < vdisk.Quorum {
+		hasAnswered := func(r *replica) bool { return survey.hasVoter(key.index, r) }
+		if !survey.endsAtQuorum || d == nil || int(key.index) >= len(d.groups) || d.groups[key.index].countVoters(hasAnswered) < vdisk.Quorum {
 			return
 		}
 	}

@@ -8,25 +8,25 @@ import (
 	"drainless/internal/store/wire"
 )
 
-func (m *Manager) signConfiguration(g *group) []byte {
-	config := newConfig(g.disk.Disk)
-	config.Index, config.Version = g.index, g.Version
-	config.Learner, config.LearnerSlot = convertToConfigMember(g.Learner), uint8(g.LearnerSlot)
+func (m *Manager) signConfiguration(id segmentID) []byte {
+	g, config := id.getGroup(), newConfig(id.disk.Disk)
+	config.Index, config.Version = id.index, g.Version
+	config.Learner, config.LearnerSlot = g.Learner.Convert(), uint8(g.LearnerSlot)
 	config.SeedSlots, config.RecoveryGrant = uint8(g.SeedSlots), g.RecoveryGrantNumber
 	for slot, member := range g.Members {
-		config.Members[slot] = convertToConfigMember(member)
+		config.Members[slot] = member.Convert()
 	}
 	if g.IsRetiredSource {
-		config.Retired, config.RetiredVersion = convertToConfigMember(g.Retired), g.RetiredVersion
+		config.Retired, config.RetiredVersion = g.Retired.Convert(), g.RetiredVersion
 	}
 	return vdisk.SignToken(m.config.Signer, config)
 }
 
 // SignConfigurations returns the tokens of the segments of d that have at least minVersion, in order.
 func (m *Manager) SignConfigurations(d *Disk, minVersion uint32) (tokens [][]byte) {
-	for _, g := range d.groups {
+	for index, g := range d.groups {
 		if g.Version >= minVersion {
-			tokens = append(tokens, m.signConfiguration(g))
+			tokens = append(tokens, m.signConfiguration(segmentID{d, uint32(index)}))
 		}
 	}
 	return tokens
@@ -55,10 +55,6 @@ func (m *Manager) RestoreSegments(value *record.Disk, tokens [][]byte) error {
 		return fmt.Errorf("disk %q has %d segments, which do not cover its %d bytes", value.Name, len(tokens), value.SizeBytes)
 	}
 	return nil
-}
-
-func convertToConfigMember(member *record.Member) vdisk.Member {
-	return vdisk.Member{Node: member.GetStore(), Address: member.GetAddress(), Incarnation: member.GetIncarnation(), JoinedVersion: member.GetJoinedVersion()}
 }
 
 func convertToRecordMember(member vdisk.Member) *record.Member {

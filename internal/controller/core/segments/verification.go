@@ -65,9 +65,8 @@ func (d *Disk) LimitExactState(fenceGrantNumber uint32) {
 	}
 }
 
-// isUnusedMember reports whether the member has joined since the last user in ExactStoreState ended.
-func (r *replica) isUnusedMember() bool {
-	d, index := r.group.disk, int(r.group.index)
+// isUnusedMember reports whether the member of segment index of d has joined since the last user in ExactStoreState ended.
+func (r *replica) isUnusedMember(d *Disk, index int) bool {
 	return len(d.ExactStoreState) == 0 || index < len(d.ExactVersions) && r.getMember().JoinedVersion > d.ExactVersions[index]
 }
 
@@ -78,7 +77,7 @@ func (d *Disk) BuildExactState(grantNumber uint32) []byte {
 		for segmentIndex, g := range d.groups {
 			for index := range g.getMembers() {
 				r := &g.replicas[index]
-				members[segmentIndex] = append(members[segmentIndex], client.StateMember{Incarnation: r.getMember().Incarnation, IsUnused: r.isUnusedMember()})
+				members[segmentIndex] = append(members[segmentIndex], client.StateMember{Incarnation: r.getMember().Incarnation, IsUnused: r.isUnusedMember(d, segmentIndex)})
 			}
 		}
 	}
@@ -97,7 +96,7 @@ func (r *replica) findExactPosition() *nodepb.WitnessedPosition {
 			return encodePosition(position)
 		}
 	}
-	if r.isUnusedMember() {
+	if r.isUnusedMember(d, int(r.group.index)) {
 		return &nodepb.WitnessedPosition{Incarnation: incarnation}
 	}
 	return nil
