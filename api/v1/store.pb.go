@@ -107,8 +107,10 @@ type Store struct {
 	Problem string `protobuf:"bytes,14,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Not zero while the node is in maintenance.
 	MaintenanceEndUnixNs int64 `protobuf:"varint,15,opt,name=maintenance_end_unix_ns,json=maintenanceEndUnixNs,proto3" json:"maintenance_end_unix_ns,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Not zero while it takes replicas from fuller nodes: the data that it still lacks.
+	RebalanceRemainingBytes uint64 `protobuf:"varint,30,opt,name=rebalance_remaining_bytes,json=rebalanceRemainingBytes,proto3" json:"rebalance_remaining_bytes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -242,6 +244,13 @@ func (x *Store) GetProblem() string {
 func (x *Store) GetMaintenanceEndUnixNs() int64 {
 	if x != nil {
 		return x.MaintenanceEndUnixNs
+	}
+	return 0
+}
+
+func (x *Store) GetRebalanceRemainingBytes() uint64 {
+	if x != nil {
+		return x.RebalanceRemainingBytes
 	}
 	return 0
 }
@@ -686,7 +695,7 @@ var File_api_v1_store_proto protoreflect.FileDescriptor
 
 const file_api_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/store.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xea\x04\n" +
+	"\x12api/v1/store.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xa6\x05\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.drainless.v1.StoreStateR\x05state\x12\x18\n" +
@@ -704,7 +713,8 @@ const file_api_v1_store_proto_rawDesc = "" +
 	"\x11stale_write_count\x18\f \x01(\x04R\x0fstaleWriteCount\x120\n" +
 	"\x14repaired_block_count\x18\r \x01(\x04R\x12repairedBlockCount\x12\x18\n" +
 	"\aproblem\x18\x0e \x01(\tR\aproblem\x125\n" +
-	"\x17maintenance_end_unix_ns\x18\x0f \x01(\x03R\x14maintenanceEndUnixNs\"\\\n" +
+	"\x17maintenance_end_unix_ns\x18\x0f \x01(\x03R\x14maintenanceEndUnixNs\x12:\n" +
+	"\x19rebalance_remaining_bytes\x18\x1e \x01(\x04R\x17rebalanceRemainingBytes\"\\\n" +
 	"\x11ListStoresRequest\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.drainless.v1.PageR\x04page\x12\x1f\n" +
 	"\vname_prefix\x18\x02 \x01(\tR\n" +

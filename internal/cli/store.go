@@ -152,6 +152,9 @@ func describeStore(store *apiv1.Store) string {
 
 // describeStoreCondition returns a predicate for the store's name, or "".
 func describeStoreCondition(store *apiv1.Store) string {
+	if store.MaintenanceEndUnixNs == 0 && store.Problem == "" && store.RebalanceRemainingBytes > 0 {
+		return "is rebalancing, and lacks " + formatBytes(store.RebalanceRemainingBytes)
+	}
 	if store.MaintenanceEndUnixNs == 0 {
 		return store.Problem
 	}

@@ -140,7 +140,8 @@ func (m *Manager) setHeartbeat(s *Store, heartbeat *nodepb.StoreHeartbeat) {
 	if !s.heartbeatTime.IsZero() && heartbeat.StalledNs > previous.GetStalledNs() {
 		s.stalledTime += time.Duration(min(heartbeat.StalledNs-previous.GetStalledNs(), uint64(stallWindow)))
 	}
-	s.unreportedFreedBytes -= min(max(int64(previous.GetLiveBytes()-heartbeat.GetLiveBytes()), 0), s.unreportedFreedBytes)
+	freedBytes := max(int64(previous.GetLiveBytes()-heartbeat.GetLiveBytes()), 0)
+	s.unreportedFreedBytes, s.departingBytes = max(s.unreportedFreedBytes-freedBytes, 0), max(s.departingBytes-freedBytes, 0)
 	s.heartbeat, s.heartbeatTime = heartbeat, m.config.GetTime()
 	if heartbeat.IsFull != previous.GetIsFull() || (heartbeat.DiskError == "") != (previous.GetDiskError() == "") {
 		m.noteHealthChange(s)
@@ -197,6 +198,7 @@ func (m *Manager) checkHealth() {
 		}
 		m.queueEviction(s)
 	}
+	m.rebalanceStores(stores)
 }
 
 func (m *Manager) countSlowLinks(stores []*Store) {

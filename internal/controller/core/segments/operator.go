@@ -214,7 +214,7 @@ func (m *Manager) FindSharedQuorum(names []string) string {
 func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 	view := &apiv1.Store{
 		Name: s.Name, State: s.getState(), Address: s.Address, FailureDomain: s.FailureDomain, Incarnation: s.Position.GetIncarnation(),
-		CapacityBytes: s.heartbeat.GetCapacityBytes(), UsedBytes: uint64(s.getLiveBytes()),
+		CapacityBytes: s.heartbeat.GetCapacityBytes(), UsedBytes: uint64(s.getLiveBytes()), RebalanceRemainingBytes: uint64(s.missingBytes),
 		StaleWriteCount: s.heartbeat.GetStaleWriteCount(), RepairedBlockCount: s.heartbeat.GetRepairedBlockCount(),
 	}
 	if s.IsConnected() || s.refusal != "" {

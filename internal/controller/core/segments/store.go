@@ -23,6 +23,7 @@ type Store struct {
 	*record.Store
 	writes *writes.Group
 	storeHealth
+	rebalanceState
 
 	// session is zero unless the store is admitted.
 	session uint64
