@@ -7,140 +7,173 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/controller/core/coretest"
-
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/testing/diskplan"
 )
 
-type discardingSink struct{}
+const vmsPerHost = 15
 
-func (discardingSink) Write([]record.Change)                          {}
-func (discardingSink) SendToHost(core.Session, *nodepb.HostCommand)   {}
-func (discardingSink) SendToStore(core.Session, *nodepb.StoreCommand) {}
-func (discardingSink) Notify(core.Topic)                              {}
+type segmentName struct {
+	diskID uint64
+	index  uint32
+}
 
-func buildFleet(b *testing.B, hostCount, vmsPerHost, storeCount int, diskBytes uint64) ([]record.Record, []*nodepb.HostHello) {
-	segmentCount := 0
-	var records []record.Record
-	add := func(value record.Record) { records = append(records, value) }
-	hellos := make([]*nodepb.HostHello, hostCount)
+// benchmarkFleet has encoded records, and what each node reports.
+type benchmarkFleet struct {
+	changes     []record.Change
+	hostHellos  map[string]*nodepb.HostHello
+	storeHellos map[string]*nodepb.StoreHello
+	segments    map[string][]segmentName
+}
+
+// buildFleet places each disk with the controller's code. prefix begins each name.
+func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
+	f := &benchmarkFleet{hostHellos: map[string]*nodepb.HostHello{}, storeHellos: map[string]*nodepb.StoreHello{}, segments: map[string][]segmentName{}}
+	add := func(value record.Record) { f.changes = append(f.changes, record.Encode(value)) }
+	random := rand.New(rand.NewPCG(rand.Uint64(), 1))
+	planner, storeCount := diskplan.New(random), hostCount/diskplan.HostsPerStore
 	for index := range storeCount {
-		add(&record.Store{Name: fmt.Sprintf("store-%d", index)})
+		name, position := fmt.Sprint(prefix, "store-", index), &nodepb.StorePosition{Incarnation: random.Uint64()}
+		stored := planner.AddStore(name, fmt.Sprintf("10.1.%d.%d:7410", index/250, index%250), prefix+diskplan.FormatRack(index, storeCount), position.Incarnation)
+		f.storeHellos[name] = &nodepb.StoreHello{Address: stored.Address, FailureDomain: stored.FailureDomain, Position: position}
+		add(stored)
 	}
-	for hostIndex := range hellos {
-		host := fmt.Sprintf("host-%d", hostIndex)
-		hellos[hostIndex] = &nodepb.HostHello{BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32}
+	for hostIndex := range hostCount {
+		host, hello := fmt.Sprint(prefix, "host-", hostIndex), &nodepb.HostHello{BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32}
+		f.hostHellos[host] = hello
 		add(&record.Host{Name: host, BootId: 1, MemoryBytes: 64 << 30, CpuCount: 32})
 		for index := range vmsPerHost {
-			id, name := rand.Uint64(), fmt.Sprintf("vm-%d-%d", index, hostIndex)
-			disk := &record.Disk{Id: id, Name: name, SizeBytes: diskBytes, SegmentBytes: segments.GetSegmentBytes(diskBytes, storeCount, uint64(segmentCount))}
-			for ; uint64(len(disk.Segments))*disk.SegmentBytes < diskBytes; segmentCount++ {
-				segment := &record.Segment{Version: 1}
-				for offset := range 3 {
-					storeIndex := (segmentCount + offset) % storeCount
-					segment.Members = append(segment.Members, &record.Member{
-						Store: fmt.Sprintf("store-%d", storeIndex), Address: "192.0.2.1:7410", Incarnation: uint64(storeIndex + 1), JoinedVersion: 1,
-					})
+			spec := &apiv1.VmSpec{Id: random.Uint64(), Name: fmt.Sprintf("%svm-%d-%d", prefix, index, hostIndex), MemoryBytes: 1 << 30, VcpuCount: 1}
+			for diskIndex := range diskplan.DisksPerVM {
+				disk, err := planner.AddDisk(fmt.Sprint(spec.Name, "-", diskIndex), diskplan.DrawDiskBytes(random))
+				require.NoError(b, err)
+				for segmentIndex, segment := range disk.Segments {
+					for _, member := range segment.Members {
+						f.segments[member.Store] = append(f.segments[member.Store], segmentName{disk.Id, uint32(segmentIndex)})
+					}
 				}
-				disk.Segments = append(disk.Segments, segment)
+				spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name})
+				add(disk)
 			}
-			add(disk)
-			spec := &apiv1.VmSpec{Id: id, Name: name, MemoryBytes: 1 << 30, VcpuCount: 1, Disks: []*apiv1.DiskSpec{{Id: id, Name: name}}}
 			add(&record.Vm{Spec: spec, LastGrantNumber: 1, IsActive: true, Owner: &record.Holder{Host: host, BootId: 1, GrantNumber: 1, AttemptId: 1}})
-			hellos[hostIndex].Copies = append(hellos[hostIndex].Copies, &nodepb.CopyReport{VmId: id, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 1, AttemptId: 1})
+			hello.Copies = append(hello.Copies, &nodepb.CopyReport{VmId: spec.Id, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 1, AttemptId: 1})
 		}
 	}
-	// A follower's cache has decoded records in key order.
-	changes := make([]record.Change, len(records))
-	for index, value := range records {
-		changes[index] = record.Encode(value)
+	return f
+}
+
+// decodeRecords returns what a follower's cache has, and the size of the encoded records.
+func decodeRecords(b *testing.B, parts []*benchmarkFleet) (records []record.Record, totalBytes int) {
+	var changes []record.Change
+	for _, part := range parts {
+		changes, part.changes = append(changes, part.changes...), nil
 	}
 	slices.SortFunc(changes, func(a, b record.Change) int { return strings.Compare(a.Key, b.Key) })
-	for index, change := range changes {
-		var err error
-		records[index], err = record.Decode(change.Key, change.Value)
+	var interner record.SegmentInterner
+	for _, change := range changes {
+		value, err := record.Decode(change.Key, change.Value)
 		require.NoError(b, err)
+		interner.Intern(value)
+		records, totalBytes = append(records, value), totalBytes+len(change.Key)+len(change.Value)
 	}
-	return records, hellos
+	return records, totalBytes
 }
 
-func buildStoreHellos(records []record.Record) map[string]*nodepb.StoreHello {
-	hellos := map[string]*nodepb.StoreHello{}
-	for _, value := range records {
-		disk, isDisk := value.(*record.Disk)
-		if !isDisk {
-			continue
-		}
-		for index, segment := range disk.Segments {
-			for _, member := range segment.Members {
-				if hellos[member.Store] == nil {
-					hellos[member.Store] = &nodepb.StoreHello{Address: member.Address, Position: &nodepb.StorePosition{Incarnation: member.Incarnation}}
-				}
-				hello := hellos[member.Store]
-				hello.Segments = append(hello.Segments, &nodepb.SegmentReport{DiskId: disk.Id, Index: uint32(index), ConfigurationVersion: 1, IsVoting: true})
-			}
-		}
-	}
-	return hellos
+func measureDuration(run func()) time.Duration {
+	start := time.Now()
+	run()
+	return time.Since(start)
 }
 
-// BenchmarkTakeover measures a new leader's work for a fleet with 15 VMs per host. Use -benchtime 1x.
+// connectStores returns the time that the core has taken.
+func (f *benchmarkFleet) connectStores(running *core.Core) (duration time.Duration) {
+	for name, hello := range f.storeHellos {
+		for _, segment := range f.segments[name] {
+			hello.Segments = append(hello.Segments, &nodepb.SegmentReport{DiskId: segment.diskID, Index: segment.index, ConfigurationVersion: 1, IsVoting: true})
+		}
+		duration += measureDuration(func() {
+			running.ConnectStore(name, core.Session(rand.Uint64()), hello)
+			running.Settle()
+		})
+		hello.Segments = nil
+	}
+	return duration
+}
+
+// BenchmarkTakeover measures a new leader's work for a fleet with real disk sizes. Use -benchtime 1x.
+// To save time, the disks of each 4,000 hosts are placed in parallel, on 500 store nodes of their own.
 func BenchmarkTakeover(b *testing.B) {
-	for _, size := range [][2]int{{4000, 40}, {40_000, 40}, {40_000, 256}} {
-		hostCount, diskGibibytes := size[0], size[1]
-		b.Run(fmt.Sprintf("%d-hosts-%dGiB", hostCount, diskGibibytes), func(b *testing.B) {
+	const hostsPerPart = 4000
+	for _, hostCount := range []int{4000, 40_000} {
+		b.Run(fmt.Sprintf("%d-hosts", hostCount), func(b *testing.B) {
 			for b.Loop() {
-				records, hellos := buildFleet(b, hostCount, 15, hostCount/100, uint64(diskGibibytes)<<30)
-				storeHellos := buildStoreHellos(records)
-				runtime.GC()
-				config := core.Config{Sink: discardingSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
-				start := time.Now()
-				running, err := core.New(config, records, start)
-				require.NoError(b, err)
-				running.Start(start)
-				b.ReportMetric(time.Since(start).Seconds(), "s/indexing")
-
-				start = time.Now()
-				for index, hello := range hellos {
-					running.ConnectHost(fmt.Sprintf("host-%d", index), "controller", core.Session(index+1), hello)
-					running.Settle()
+				parts := make([]*benchmarkFleet, hostCount/hostsPerPart)
+				var builders sync.WaitGroup
+				for index := range parts {
+					builders.Go(func() { parts[index] = buildFleet(b, fmt.Sprint("p", index, "-"), hostsPerPart) })
 				}
-				b.ReportMetric(time.Since(start).Seconds(), "s/hellos")
-
-				start = time.Now()
-				for index := range hostCount / 100 {
-					name := fmt.Sprintf("store-%d", index)
-					running.ConnectStore(name, core.Session(hostCount+index+1), storeHellos[name])
-					running.Settle()
-				}
-				b.ReportMetric(time.Since(start).Seconds(), "s/store-hellos")
-				require.Zero(b, running.GetClusterStatus().DegradedSegmentCount)
-
-				start = time.Now()
-				_, err = running.ListVMs(&apiv1.ListVmsRequest{States: []apiv1.VmState{coretest.StateLost}})
-				require.NoError(b, err)
-				b.ReportMetric(time.Since(start).Seconds(), "s/filtered-list")
-
-				start = time.Now()
-				_, err = running.ListStores(&apiv1.ListStoresRequest{})
-				require.NoError(b, err)
-				b.ReportMetric(time.Since(start).Seconds(), "s/store-list")
-
-				runtime.GC()
-				var memory runtime.MemStats
-				runtime.ReadMemStats(&memory)
-				b.ReportMetric(float64(memory.HeapAlloc)/coretest.Mebibyte, "MiB")
-				require.EqualValues(b, 15*hostCount, running.GetClusterStatus().RunningVmCount)
+				builders.Wait()
+				measureTakeover(b, parts)
 			}
 		})
 	}
+}
+
+func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
+	records, recordBytes := decodeRecords(b, parts)
+	runtime.GC()
+	var running *core.Core
+	b.ReportMetric(measureDuration(func() {
+		var err error
+		running, err = core.New(core.Config{Sink: coretest.DiscardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, records, time.Now())
+		require.NoError(b, err)
+		running.Start(time.Now())
+	}).Seconds(), "s/indexing")
+
+	var hostDuration, storeDuration time.Duration
+	maxReplicaCount := 0
+	for _, part := range parts {
+		hostDuration += measureDuration(func() {
+			for name, hello := range part.hostHellos {
+				running.ConnectHost(name, "controller", core.Session(rand.Uint64()), hello)
+				running.Settle()
+			}
+		})
+		storeDuration += part.connectStores(running)
+		for _, segments := range part.segments {
+			maxReplicaCount = max(maxReplicaCount, len(segments))
+		}
+	}
+	clear(parts)
+	b.ReportMetric(hostDuration.Seconds(), "s/hellos")
+	b.ReportMetric(storeDuration.Seconds(), "s/store-hellos")
+	b.ReportMetric(measureDuration(func() {
+		_, err := running.ListVMs(&apiv1.ListVmsRequest{States: []apiv1.VmState{coretest.StateLost}})
+		require.NoError(b, err)
+	}).Seconds(), "s/filtered-list")
+	b.ReportMetric(measureDuration(func() {
+		_, err := running.ListStores(&apiv1.ListStoresRequest{})
+		require.NoError(b, err)
+	}).Seconds(), "s/store-list")
+
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	status := running.GetClusterStatus()
+	require.Zero(b, status.DegradedSegmentCount)
+	require.Equal(b, status.VmCount, status.RunningVmCount)
+	b.ReportMetric(float64(memory.HeapAlloc)/coretest.Mebibyte, "MiB")
+	b.ReportMetric(float64(recordBytes)/coretest.Mebibyte, "record-MiB")
+	b.ReportMetric(float64(status.SegmentCount), "segments")
+	b.ReportMetric(float64(maxReplicaCount), "max-replicas/store")
 }

@@ -164,7 +164,7 @@ func (d *Disk) BeginImport(dataBytes uint64) error {
 		for _, r := range g.getVoters() {
 			stores = append(stores, r.store)
 			segmentBytes[r.store] += d.getSegmentBytes()
-			liveBytes[r.store] += d.segmentStates[index].liveBytes
+			liveBytes[r.store] += segmentID{d, uint32(index)}.getLiveBytes()
 		}
 	}
 	for _, s := range stores {

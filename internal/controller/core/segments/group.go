@@ -293,12 +293,11 @@ func (m *Manager) addReplacedCounts(g *group, delta int) {
 	}
 }
 
-// parseReport returns the state of r after report.
-func (r *replica) parseReport(report *nodepb.SegmentReport) replicaState {
-	state := r.replicaState
+// applyReport returns the state after report of a member that has joined in joinedVersion.
+func (state replicaState) applyReport(report *nodepb.SegmentReport, joinedVersion uint32) replicaState {
 	state.reportedVersion, state.awaitedGrantNumber = report.ConfigurationVersion, report.AwaitedGrantNumber
 	// A report from before the store rejoined describes its previous replica.
-	state.hasVote = report.IsVoting && report.ConfigurationVersion >= r.getMember().JoinedVersion
+	state.hasVote = report.IsVoting && report.ConfigurationVersion >= joinedVersion
 	state.isCopied, state.isBehind = report.IsCopied, report.IsBehind
 	state.hasAcceptance, state.isUnverified, state.isOutOfSpace = report.AcceptedBallot != 0, report.IsUnverified, report.IsOutOfSpace
 	state.unreachableMembers, state.isUnreachableFromHost = report.UnreachableMembers, report.IsUnreachableFromHost
@@ -308,7 +307,7 @@ func (r *replica) parseReport(report *nodepb.SegmentReport) replicaState {
 }
 
 func (m *Manager) applyReport(s *Store, id segmentID, report *nodepb.SegmentReport) {
-	if id.getGroup().findSteadyReplica(s, report) != nil {
+	if g := id.getGroup(); g.findSharedReplica(s, s.Position.GetIncarnation()) != nil && (replicaState{}).applyReport(report, 0) == getSteadyState(g.Version) {
 		id.setLiveBytes(report.LiveBytes)
 		return
 	}
@@ -329,7 +328,7 @@ func (m *Manager) applyReport(s *Store, id segmentID, report *nodepb.SegmentRepo
 		if r.store != s {
 			continue
 		}
-		r.replicaState = r.parseReport(report)
+		r.replicaState = r.applyReport(report, r.getMember().JoinedVersion)
 		if r.hasData() && (!r.isBehind || id.getLiveBytes() == 0) {
 			id.setLiveBytes(report.LiveBytes)
 		}

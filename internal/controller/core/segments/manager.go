@@ -99,7 +99,6 @@ type Manager struct {
 	// Both have every shared group.
 	sharedGroups         map[record.SegmentKey]*group
 	sharedGroupsByRecord map[*record.Segment]*group
-	helloCount           uint32
 	copysets             map[copysetKey]*copyset
 
 	queuedGroups []*group

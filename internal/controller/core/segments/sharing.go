@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -25,12 +24,11 @@ func (id segmentID) getState() *segmentState { return &id.disk.segmentStates[id.
 
 // segmentState is what differs between the segments of a shared group.
 type segmentState struct {
-	// liveBytes is the data of a complete replica.
+	// liveBytes is the data of a complete replica. Until hasLiveBytes, only a Store.helloSizes has it.
 	liveBytes int64
 	// listIndex is its index in sharing.segments.
-	listIndex uint32
-	// helloNumber is the Manager.helloCount of the last Hello in which it was steady.
-	helloNumber uint32
+	listIndex    uint32
+	hasLiveBytes bool
 }
 
 // sharing is the part that only a shared group has.
@@ -39,8 +37,8 @@ type sharing struct {
 	segments []segmentID
 	// watchedDisks get a NotifyDisk when the group is next reconciled.
 	watchedDisks []*Disk
-	// steadyCount is the number of segments that the current Hello has as steady.
-	steadyCount int
+	// hashSum is the sum of computeHash over segments.
+	hashSum uint64
 }
 
 func (g *group) isShared() bool { return g.sharing != nil }
@@ -86,21 +84,11 @@ func (d *Disk) RequestNotification() {
 func (g *group) isSteady(state replicaState) bool {
 	// These only suppress the repetition of a command.
 	state.sentVersion, state.sentExactGrant, state.sentIncarnations = 0, 0, [vdisk.ReplicaCount]uint64{}
-	return state == g.getSteadyState()
+	return state == getSteadyState(g.Version)
 }
 
-func (g *group) getSteadyState() replicaState {
-	return replicaState{hasVote: true, reportedVersion: g.Version}
-}
-
-// findSteadyReplica returns the replica of s if g is shared and report says that it is steady, or nil.
-func (g *group) findSteadyReplica(s *Store, report *nodepb.SegmentReport) *replica {
-	for slot := range g.getVoters() {
-		if r := &g.replicas[slot]; g.isShared() && r.store == s && r.isCurrent() && g.isSteady(r.parseReport(report)) {
-			return r
-		}
-	}
-	return nil
+func getSteadyState(version uint32) replicaState {
+	return replicaState{hasVote: true, reportedVersion: version}
 }
 
 // needsNewConfiguration reports whether chooseSuccessor may want one for a group whose voters are steady or absent.
@@ -142,7 +130,9 @@ func (m *Manager) addSharedSegment(g *group, id segmentID) {
 	// The record keeps its value.
 	id.disk.groups[id.index], id.disk.Segments[id.index], id.getState().listIndex = g, g.Segment, uint32(len(g.sharing.segments))
 	g.sharing.segments = append(g.sharing.segments, id)
-	g.segmentID = g.sharing.segments[0]
+	if g.sharing.hashSum += id.getName().computeHash(); g.disk == nil {
+		g.segmentID = id
+	}
 	m.addSegmentCounts(g, 1)
 }
 
@@ -152,7 +142,7 @@ func (m *Manager) shareGroup(g *group) {
 	if shared.countSegments() == 0 {
 		shared.isDegraded, shared.isWaiting, shared.hasCheckedVoters = g.isDegraded, g.isWaiting, true
 		for slot := range shared.getVoters() {
-			shared.replicas[slot].replicaState = shared.getSteadyState()
+			shared.replicas[slot].replicaState = getSteadyState(g.Version)
 		}
 	}
 	m.addSharedSegment(shared, g.segmentID)
@@ -176,7 +166,9 @@ func (m *Manager) splitSegment(id segmentID) *group {
 		return shared
 	}
 	g := &group{Segment: shared.Segment, segmentID: id, isDegraded: shared.isDegraded, isWaiting: shared.isWaiting, hasCheckedVoters: shared.hasCheckedVoters}
+	id.getState().liveBytes, id.getState().hasLiveBytes = id.getLiveBytes(), true
 	id.disk.groups[id.index] = g
+	shared.sharing.hashSum -= id.getName().computeHash()
 	for slot := range g.getVoters() {
 		m.linkReplica(g, slot, shared.replicas[slot].replicaState)
 	}
@@ -220,48 +212,17 @@ func (m *Manager) reconcileSharedGroup(g *group) {
 	g.sharing.watchedDisks = nil
 }
 
-// applySteadyReports takes all reports of a Hello, and returns those that the shared groups do not cover.
-func (m *Manager) applySteadyReports(s *Store, reports []*nodepb.SegmentReport) (remaining []*nodepb.SegmentReport) {
-	m.helloCount++
-	for _, report := range reports {
-		id, exists := m.findSegment(report)
-		if !exists || report.Description != nil || id.getGroup().findSteadyReplica(s, report) == nil {
-			remaining = append(remaining, report)
-		} else if state := id.getState(); state.helloNumber != m.helloCount {
-			state.helloNumber = m.helloCount
-			id.getGroup().sharing.steadyCount++
-			id.setLiveBytes(report.LiveBytes)
-		}
+func (id segmentID) getLiveBytes() int64 {
+	if state := id.getState(); state.hasLiveBytes || !id.getGroup().isShared() {
+		return state.liveBytes
 	}
-	var unsteady []segmentID
-	for _, r := range s.replicas {
-		g := r.group
-		if !g.isShared() {
-			continue
-		}
-		if g.sharing.steadyCount != g.countSegments() {
-			unsteady = append(unsteady, slices.DeleteFunc(slices.Clone(g.sharing.segments), func(id segmentID) bool { return id.getState().helloNumber == m.helloCount })...)
-		}
-		g.sharing.steadyCount = 0
-	}
-	for _, id := range unsteady {
-		m.splitSegment(id)
-	}
-	for _, r := range s.replicas {
-		if r.group.isShared() {
-			r.replicaState = r.group.getSteadyState()
-		}
-	}
-	return remaining
+	return id.limitLiveBytes(id.findHelloSize())
 }
 
-func (m *Manager) findSegment(report *nodepb.SegmentReport) (id segmentID, exists bool) {
-	d := m.disks[report.DiskId]
-	return segmentID{d, report.Index}, d != nil && int(report.Index) < len(d.groups) && !report.IsDiskDeleted
+func (id segmentID) limitLiveBytes(reportedBytes uint64) int64 {
+	return int64(min(reportedBytes, 2*uint64(id.disk.getSegmentBytes())))
 }
-
-func (id segmentID) getLiveBytes() int64 { return id.getState().liveBytes }
 
 func (id segmentID) setLiveBytes(reportedBytes uint64) {
-	id.getState().liveBytes = int64(min(reportedBytes, 2*uint64(id.disk.getSegmentBytes())))
+	id.getState().liveBytes, id.getState().hasLiveBytes = id.limitLiveBytes(reportedBytes), true
 }

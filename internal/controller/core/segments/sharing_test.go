@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
@@ -55,11 +56,14 @@ func TestSharedGroupHidesNoReport(t *testing.T) {
 				c.Term.Core.HandleStoreHeartbeat(s.Name, &nodepb.StoreHeartbeat{Position: hello.Position, Segments: []*nodepb.SegmentReport{report}})
 			}
 
+			// The first Hello of a term is compared by its sum, and a later one report by report.
 			hello.Segments[index] = changed
-			c.Term.Core.ConnectStore(s.Name, 1<<40, hello)
-			requireDegradedCount(1)
-			sendReport(steady)
-			requireDegradedCount(0)
+			for session := range core.Session(2) {
+				c.Term.Core.ConnectStore(s.Name, 1<<40+session, hello)
+				requireDegradedCount(1)
+				sendReport(steady)
+				requireDegradedCount(0)
+			}
 			if edit != nil {
 				sendReport(changed)
 				requireDegradedCount(1)

@@ -40,6 +40,8 @@ type Store struct {
 	replicas     []*replica
 	segmentCount int
 	copysets     []*copyset
+	// helloSizes are from its first Hello of this term, in the order of compareSegments.
+	helloSizes []reportedSize
 	// orphans are its replicas of disks that have no record, by disk id and segment index.
 	orphans map[uint64]map[uint32]*nodepb.SegmentReport
 	// lastOrphans are those of its latest session that has ended.
@@ -112,6 +114,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	s, _ := m.stores.Get(name)
 	remembered := s.findIncarnation(hello.Position.GetIncarnation())
 	verdict := judgeHello(s, remembered, hello)
+	reports := m.filterReports(s, hello)
 	switch cause := m.findRefusalCause(name, hello, verdict); {
 	case cause != "":
 		m.refuseStore(name, session, cause)
@@ -125,7 +128,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	case verdict != verdictCurrent && s.IsConnected():
 		return
 	case verdict != verdictUndecided:
-		m.sendAdmission(session, false, m.listOutdatedSegments(s, hello.Segments))
+		m.sendAdmission(session, false, m.listOutdatedSegments(s, reports))
 	}
 
 	m.DisconnectStore(name)
@@ -145,35 +148,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	m.savePosition(s)
 	m.updateStoreOrder(s, 0)
 	m.queueGroupsOf(s)
-	m.applyReports(s, m.applySteadyReports(s, hello.Segments))
-}
-
-// listOutdatedSegments returns AdmitStore.OutdatedSegments. A rollback that no heartbeat reveals may have undone a configuration.
-func (m *Manager) listOutdatedSegments(s *Store, reports []*nodepb.SegmentReport) (outdated []*nodepb.SegmentVersion) {
-	if s == nil {
-		return nil
-	}
-	isVisited := map[segmentID]bool{}
-	visitSegment := func(id segmentID, reportedVersion uint32) {
-		if version := id.getGroup().Version; version > 1 && !isVisited[id] {
-			if isVisited[id] = true; version > reportedVersion {
-				outdated = append(outdated, &nodepb.SegmentVersion{DiskId: id.disk.Id, Index: id.index, ConfigurationVersion: version})
-			}
-		}
-	}
-	for _, report := range reports {
-		if id, exists := m.findSegment(report); exists {
-			visitSegment(id, report.ConfigurationVersion)
-		}
-	}
-	for _, r := range s.replicas {
-		if r.group.Version > 1 {
-			for id := range r.group.iterateSegments() {
-				visitSegment(id, 0)
-			}
-		}
-	}
-	return outdated
+	m.applyHelloReports(s, reports)
 }
 
 func (m *Manager) sendAdmission(session uint64, isRolledBack bool, outdated []*nodepb.SegmentVersion) {
