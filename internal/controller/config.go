@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
@@ -64,6 +65,8 @@ type Config struct {
 	StoreDeadAfter time.Duration
 	// MaxRebuilds bounds the replicas that the controller moves to one store node at once.
 	MaxRebuilds int
+	// MinRebalance is the data that a store node must lack before it takes replicas from fuller ones.
+	MinRebalance settings.ByteCount
 	// MigrationHistory is the number of finished attempts that are kept.
 	MigrationHistory int
 	// MaxMigrations bounds the open attempts of all drains and waves together.
@@ -86,6 +89,8 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.EtcdEndpoints, "etcd-endpoints", nil, "HOST:PORT,... of an external etcd, instead of the embedded one")
 	flags.StringVar(&c.RestorePath, "restore-from", "", "fill an empty etcd from this file of 'controller backup'; give every controller the same one")
 	flags.DurationVar(&c.StoreDeadAfter, "store-dead-after", DefaultStoreDeadAfter, "replace the replicas of a store node that is disconnected for this long")
+	c.MinRebalance = segments.DefaultMinRebalanceBytes
+	flags.Var(&c.MinRebalance, "min-rebalance", "data that a store node must lack of its share before it takes replicas from fuller ones")
 	flags.IntVar(&c.MaxRebuilds, "max-rebuilds", DefaultMaxRebuilds, "replicas that move to one store node at once")
 	flags.IntVar(&c.MigrationHistory, "migration-history", DefaultMigrationHistory, "finished migration attempts to keep")
 	flags.IntVar(&c.MaxMigrations, "max-migrations", DefaultMaxMigrations, "attempts open at once over all drains and waves")

@@ -171,7 +171,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 			Signer: d.signer, Verifier: config.Credentials.GrantVerifier(), ValidateSpec: drivers.ValidateSpec, Logger: config.Logger,
 			CheckHandoffOptions: drivers.CheckHandoffOptions, CheckRecordSpace: election.CheckRecordSpace,
 			Features: feature.List(), EtcdMembers: d.member.ListNames(),
-			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MigrationHistory: config.MigrationHistory,
+			StoreDeadAfter: config.StoreDeadAfter, MaxRebuilds: config.MaxRebuilds, MinRebalanceBytes: int64(config.MinRebalance), MigrationHistory: config.MigrationHistory,
 			MaxMigrations: config.MaxMigrations, AttemptTimeout: config.AttemptTimeout, OnAttemptEnded: d.attemptObserver.ObserveFinalAttempt,
 			OnDiskImpact: d.attemptObserver.ObserveDiskImpact,
 		}, records, func() {

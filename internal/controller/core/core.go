@@ -94,6 +94,8 @@ type Config struct {
 	StoreDeadAfter   time.Duration
 	MaxRebuilds      int
 	MigrationHistory int
+	// MinRebalanceBytes is as in segments.Config.
+	MinRebalanceBytes int64
 	// ArchiveSize is the number of attempts in an archive. Zero selects defaultArchiveSize.
 	ArchiveSize int
 	// MaxMigrations bounds the open attempts of all drains and waves together. Zero is no limit.

@@ -28,7 +28,7 @@ func newStorageState(diskCount int) storageState {
 func (c *Core) loadStores(records []record.Record) {
 	c.storage = segments.New(segments.Config{
 		Environment: storageEnvironment{c}, Writes: c.writes, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
-		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds,
+		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds, MinRebalanceBytes: c.config.MinRebalanceBytes,
 	}, record.Select[*record.Store](records))
 }
 
@@ -53,7 +53,7 @@ func (e storageEnvironment) GetTime() time.Time               { return e.c.clock
 func (e storageEnvironment) EndWrite()                        { e.c.endGroup() }
 func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
 
-func (e storageEnvironment) CanStripeDisks() bool { return e.c.isFeatureEnabled(feature.StripedDisks) }
+func (e storageEnvironment) IsFeatureEnabled(f feature.Feature) bool { return e.c.isFeatureEnabled(f) }
 
 func (e storageEnvironment) Schedule(deadline time.Time, callback func()) {
 	e.c.clock.Schedule(deadline, callback)

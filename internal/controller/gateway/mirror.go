@@ -156,8 +156,7 @@ func (m *hostMirror) unwrap(envelope *relay.Envelope) *nodepb.HostCommand {
 type storeMirror struct {
 	// description is the Hello without its segments.
 	description *nodepb.StoreHello
-	// segments is keyed by disk id and then by index.
-	segments map[uint64]map[uint32]*nodepb.SegmentReport
+	segments    segmentReports
 }
 
 func wrapStoreMessage(message *nodepb.StoreMessage) *relay.Envelope {
@@ -180,16 +179,13 @@ func (m *storeMirror) apply(message *nodepb.StoreMessage) (*relay.Envelope, erro
 		if err := validateDescription(m.description, hello.Address); err != nil {
 			return nil, err
 		}
-		m.segments = map[uint64]map[uint32]*nodepb.SegmentReport{}
+		m.segments = newSegmentReports()
 	}
 	if position := message.GetHeartbeat().GetPosition(); position != nil && position.Incarnation == m.description.Position.Incarnation {
 		m.description.Position = position
 	}
 	for _, report := range reports {
-		if m.segments[report.DiskId] == nil {
-			m.segments[report.DiskId] = map[uint32]*nodepb.SegmentReport{}
-		}
-		m.segments[report.DiskId][report.Index] = report
+		m.segments.add(report)
 	}
 	return wrapStoreMessage(message), nil
 }
@@ -198,16 +194,14 @@ func (*storeMirror) getReplayBacklog() int { return storeReplayBacklog }
 
 func (m *storeMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)
-	for _, reports := range m.segments {
-		hello.Segments = slices.AppendSeq(hello.Segments, maps.Values(reports))
-	}
+	hello.Segments = m.segments.list()
 	return wrapStoreMessage(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }
 
 func (m *storeMirror) unwrap(envelope *relay.Envelope) *nodepb.StoreCommand {
 	command := envelope.GetStoreCommand()
 	for _, diskID := range command.GetDelete().GetDiskIds() {
-		delete(m.segments, diskID)
+		m.segments.deleteDisk(diskID)
 	}
 	return command
 }
@@ -226,7 +220,7 @@ func (m *hostMirror) buildPositionReport() *relay.PositionReport {
 
 func (m *storeMirror) buildPositionReport() *relay.PositionReport {
 	return &relay.PositionReport{
-		IsStore: true, HasData: len(m.segments) > 0,
+		IsStore: true, HasData: m.segments.count() > 0,
 		Incarnation: m.description.Position.Incarnation, FailureDomain: m.description.FailureDomain, MachineId: m.description.MachineId,
 	}
 }

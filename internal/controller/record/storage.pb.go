@@ -41,8 +41,10 @@ type Disk struct {
 	// The merged final states of the store clients that have reported one.
 	StoreState []byte `protobuf:"bytes,8,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
 	// The final state of one user. No holder of a later grant up to exact_grant_number has used the disk.
-	ExactStoreState  []byte `protobuf:"bytes,20,opt,name=exact_store_state,json=exactStoreState,proto3" json:"exact_store_state,omitempty"`
-	ExactGrantNumber uint32 `protobuf:"varint,21,opt,name=exact_grant_number,json=exactGrantNumber,proto3" json:"exact_grant_number,omitempty"`
+	ExactStoreState []byte `protobuf:"bytes,20,opt,name=exact_store_state,json=exactStoreState,proto3" json:"exact_store_state,omitempty"`
+	// exact_store_state is omitted, since it equals store_state.
+	IsStoreStateExact bool   `protobuf:"varint,45,opt,name=is_store_state_exact,json=isStoreStateExact,proto3" json:"is_store_state_exact,omitempty"`
+	ExactGrantNumber  uint32 `protobuf:"varint,21,opt,name=exact_grant_number,json=exactGrantNumber,proto3" json:"exact_grant_number,omitempty"`
 	// The version of each segment when exact_store_state arrived.
 	ExactVersions []uint32 `protobuf:"varint,22,rep,packed,name=exact_versions,json=exactVersions,proto3" json:"exact_versions,omitempty"`
 	// An import has begun and has not completed.
@@ -167,6 +169,13 @@ func (x *Disk) GetExactStoreState() []byte {
 		return x.ExactStoreState
 	}
 	return nil
+}
+
+func (x *Disk) GetIsStoreStateExact() bool {
+	if x != nil {
+		return x.IsStoreStateExact
+	}
+	return false
 }
 
 func (x *Disk) GetExactGrantNumber() uint32 {
@@ -723,7 +732,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xa6\x06\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xd7\x06\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -737,7 +746,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\bsegments\x18\a \x03(\v2\x1c.drainless.record.v1.SegmentR\bsegments\x12\x1f\n" +
 	"\vstore_state\x18\b \x01(\fR\n" +
 	"storeState\x12*\n" +
-	"\x11exact_store_state\x18\x14 \x01(\fR\x0fexactStoreState\x12,\n" +
+	"\x11exact_store_state\x18\x14 \x01(\fR\x0fexactStoreState\x12/\n" +
+	"\x14is_store_state_exact\x18- \x01(\bR\x11isStoreStateExact\x12,\n" +
 	"\x12exact_grant_number\x18\x15 \x01(\rR\x10exactGrantNumber\x12%\n" +
 	"\x0eexact_versions\x18\x16 \x03(\rR\rexactVersions\x12#\n" +
 	"\ris_incomplete\x18\t \x01(\bR\fisIncomplete\x122\n" +

@@ -11,6 +11,7 @@ import (
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -46,7 +47,7 @@ func (e environment) GetTime() time.Time                  { return e.now }
 func (environment) Schedule(time.Time, func())            {}
 func (environment) Send(uint64, *nodepb.StoreCommand)     {}
 func (environment) EndWrite()                             {}
-func (environment) CanStripeDisks() bool                  { return true }
+func (environment) IsFeatureEnabled(feature.Feature) bool { return true }
 func (environment) IsMachineReleased(*nodepb.Origin) bool { return false }
 
 // Planner has the store nodes and the disks that it has placed on them.

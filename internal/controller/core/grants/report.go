@@ -73,7 +73,7 @@ func (l *Ledger) saveStoreState(state []byte, exactNumber uint32) error {
 	if len(state) == 0 || len(state) > maxStoreStateBytes {
 		return apicall.NewInvalidError("the store state of disk %q has %d bytes, expected 1 to %d", l.disk.Name, len(state), maxStoreStateBytes)
 	}
-	if err := l.disk.MergeStoreState(state, exactNumber); err != nil {
+	if err := l.config.Storage.MergeStoreState(l.disk, state, exactNumber); err != nil {
 		return apicall.NewInvalidError("disk %q: %v", l.disk.Name, err)
 	}
 	return nil

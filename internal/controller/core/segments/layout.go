@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -48,7 +49,7 @@ func getStripeCount(sizeBytes uint64, storeCount int, capacityBytes uint64) int 
 
 // chooseLayout sets the layout of a new disk, and returns its number of segments.
 func (m *Manager) chooseLayout(value *record.Disk) int {
-	if value.SizeBytes <= minStripeCount*minSegmentBytes || !m.config.CanStripeDisks() {
+	if value.SizeBytes <= minStripeCount*minSegmentBytes || !m.config.IsFeatureEnabled(feature.StripedDisks) {
 		value.SegmentBytes = GetSegmentBytes(value.SizeBytes, m.storeOrder.Len(), uint64(m.counts.Segments))
 		return int(divideRoundingUp(value.SizeBytes, value.SegmentBytes))
 	}

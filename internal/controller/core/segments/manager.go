@@ -14,6 +14,7 @@
 package segments
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -22,6 +23,7 @@ import (
 
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -43,8 +45,7 @@ type Environment interface {
 	EndOverdueGrant(diskID uint64)
 	// IsDiskUnusedSince reports whether the disk has no user, and has had no grant above grantNumber.
 	IsDiskUnusedSince(diskID uint64, grantNumber uint32) bool
-	// CanStripeDisks reports whether every node reads a striped layout.
-	CanStripeDisks() bool
+	IsFeatureEnabled(f feature.Feature) bool
 	// IsDiskDeleted reports whether there is proof that the disk was deleted.
 	IsDiskDeleted(diskID uint64) bool
 	// IsStoreRebooting reports whether the store, if it is absent, is so for a planned reboot.
@@ -69,6 +70,8 @@ type Config struct {
 	DeadAfter time.Duration
 	// MaxRebuilds bounds the replicas that move to one node at once.
 	MaxRebuilds int
+	// MinRebalanceBytes is what a store must lack of its share to take replicas from others. Zero selects the default.
+	MinRebalanceBytes int64
 }
 
 // Counts are kept current, so that the cluster's status needs no scan.
@@ -115,6 +118,7 @@ type Manager struct {
 // New returns a Manager with the stores of the records, all disconnected, and no disks.
 func New(config Config, stores []*record.Store) *Manager {
 	config.DeadAfter = max(config.DeadAfter, reconnectTimeout)
+	config.MinRebalanceBytes = cmp.Or(config.MinRebalanceBytes, DefaultMinRebalanceBytes)
 	m := &Manager{
 		config: config, disks: map[uint64]*Disk{},
 		incarnations: map[uint64]*Store{}, surveys: map[uint64]*Survey{}, orphanDiskIDs: map[uint64]bool{},

@@ -10,9 +10,10 @@ import (
 // A store that has much less than its share of the data, as a new or returned one does, takes replicas from fuller ones.
 // It copies them at its own repair rate, and only from groups that would keep their quorum without it.
 const (
-	// A store takes replicas while it has under rebalanceShare of its share, and lacks at least minRebalanceBytes.
-	rebalanceShare    = 0.9
-	minRebalanceBytes = 1 << 30
+	// DefaultMinRebalanceBytes is the default of Config.MinRebalanceBytes.
+	DefaultMinRebalanceBytes = 1 << 30
+	// A store takes replicas only while it has under rebalanceShare of its share.
+	rebalanceShare = 0.9
 	// sourceSampleCount bounds the stores that one search for a source examines.
 	sourceSampleCount = 16
 )
@@ -63,7 +64,7 @@ func (m *Manager) fillStore(target *Store, sources []*Store, meanShare float64) 
 	capacityBytes, goalShare := float64(target.heartbeat.CapacityBytes), min(rebalanceShare*meanShare, newDiskShare)
 	needsData := func() bool {
 		share := target.getPlannedShare(0)
-		return share < goalShare && (meanShare-share)*capacityBytes >= minRebalanceBytes
+		return share < goalShare && (meanShare-share)*capacityBytes >= float64(m.config.MinRebalanceBytes)
 	}
 	isActive := target.missingBytes > 0
 	for needsData() && target.incomingCount < max(m.config.MaxRebuilds/2, 1) && target.canWrite() && m.isPreferredTarget(target) && m.isStable(target) {

@@ -1,9 +1,11 @@
 package segments
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
@@ -23,7 +25,7 @@ type verificationState struct {
 
 // MergeStoreState adds the positions of a user's final state. grantNumber is zero, or the
 // highest grant such that no holder after that user and up to it has used the disk.
-func (d *Disk) MergeStoreState(state []byte, grantNumber uint32) error {
+func (m *Manager) MergeStoreState(d *Disk, state []byte, grantNumber uint32) error {
 	var incarnations []uint64
 	for _, g := range d.groups {
 		for index := range g.getMembers() {
@@ -34,13 +36,26 @@ func (d *Disk) MergeStoreState(state []byte, grantNumber uint32) error {
 	if err != nil {
 		return err
 	}
-	if d.edit().StoreState = merged; grantNumber > d.ExactGrantNumber {
-		d.edit().ExactStoreState, d.edit().ExactGrantNumber, d.edit().ExactVersions = state, grantNumber, nil
+	edited, exact := d.edit(), d.getExactState()
+	if grantNumber > d.ExactGrantNumber {
+		exact, edited.ExactGrantNumber, edited.ExactVersions = state, grantNumber, nil
 		for _, config := range d.Segments {
-			d.edit().ExactVersions = append(d.ExactVersions, config.Version)
+			edited.ExactVersions = append(edited.ExactVersions, config.Version)
 		}
 	}
+	// The two states are most of a stopped disk's record, and usually equal.
+	if edited.IsStoreStateExact = bytes.Equal(merged, exact) && m.config.IsFeatureEnabled(feature.Records4); edited.IsStoreStateExact {
+		exact = nil
+	}
+	edited.StoreState, edited.ExactStoreState = merged, exact
 	return nil
+}
+
+func (d *Disk) getExactState() []byte {
+	if d.IsStoreStateExact {
+		return d.StoreState
+	}
+	return d.ExactStoreState
 }
 
 // SkipUnusedGrants records that no holder of a grant above usedNumber and up to lastNumber has used the disk.
@@ -60,14 +75,14 @@ func (d *Disk) LowerExactGrantNumber(maxNumber uint32) {
 
 // LimitExactState takes the grant of the replicas' fence. Another generation may have used a number that this record has skipped.
 func (d *Disk) LimitExactState(fenceGrantNumber uint32) {
-	if d.IsRestored && fenceGrantNumber > client.GetStateGrant(vdisk.ID(d.Id), len(d.Segments), d.ExactStoreState) {
+	if d.IsRestored && fenceGrantNumber > client.GetStateGrant(vdisk.ID(d.Id), len(d.Segments), d.getExactState()) {
 		d.LowerExactGrantNumber(fenceGrantNumber - 1)
 	}
 }
 
 // isUnusedMember reports whether the member of segment index of d has joined since the last user in ExactStoreState ended.
 func (r *replica) isUnusedMember(d *Disk, index int) bool {
-	return len(d.ExactStoreState) == 0 || index < len(d.ExactVersions) && r.getMember().JoinedVersion > d.ExactVersions[index]
+	return len(d.getExactState()) == 0 || index < len(d.ExactVersions) && r.getMember().JoinedVersion > d.ExactVersions[index]
 }
 
 // BuildExactState returns the exact positions for the holder of grantNumber. The result is never empty.
@@ -81,7 +96,7 @@ func (d *Disk) BuildExactState(grantNumber uint32) []byte {
 			}
 		}
 	}
-	return client.SelectPositions(vdisk.ID(d.Id), d.ExactStoreState, members)
+	return client.SelectPositions(vdisk.ID(d.Id), d.getExactState(), members)
 }
 
 func encodePosition(position wire.Position) *nodepb.WitnessedPosition {
@@ -91,7 +106,7 @@ func encodePosition(position wire.Position) *nodepb.WitnessedPosition {
 // findExactPosition returns the position of r in ExactStoreState, or nil.
 func (r *replica) findExactPosition() *nodepb.WitnessedPosition {
 	d, incarnation := r.group.disk, r.getMember().Incarnation
-	for _, position := range client.ListPositions(vdisk.ID(d.Id), len(d.groups), d.ExactStoreState, int(r.group.index)) {
+	for _, position := range client.ListPositions(vdisk.ID(d.Id), len(d.groups), d.getExactState(), int(r.group.index)) {
 		if position.Incarnation == incarnation {
 			return encodePosition(position)
 		}
