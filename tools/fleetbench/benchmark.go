@@ -21,6 +21,7 @@ import (
 )
 
 const (
+	allStepNames   = "plan,failover,instant,uneven,reconnect,rack,default,crash"
 	linkLatency    = 200 * time.Microsecond
 	storageLatency = 2 * time.Millisecond
 	basePort       = 17400
@@ -44,6 +45,8 @@ type benchmark struct {
 	vmCount    int
 	crashCount atomic.Int32
 	missCount  int
+	// failedStoreCount simulated store nodes stay down.
+	failedStoreCount int
 }
 
 func (b *benchmark) getAuthorityDirectory() string { return filepath.Join(b.directory, "authority") }
@@ -69,10 +72,18 @@ func (b *benchmark) printTarget(isMet bool, label, format string, arguments ...a
 func (b *benchmark) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, step := range []func(context.Context) error{
-		b.startFleet, b.createRealVMs, b.measurePlan, b.runFaultyWave, b.runInstantWave, b.runUnevenWave, b.reconnectAllHosts,
-		b.runDefaultWave, b.runCrashingWaves, b.verifyRecords, b.verifyGuests,
-	} {
+	steps := []func(context.Context) error{b.startFleet, b.createRealVMs}
+	for name := range strings.SplitSeq(b.stepNames, ",") {
+		step := map[string]func(context.Context) error{
+			"plan": b.measurePlan, "failover": b.runFaultyWave, "instant": b.runInstantWave, "uneven": b.runUnevenWave, "reconnect": b.reconnectAllHosts,
+			"rack": b.runRackWave, "default": b.runDefaultWave, "crash": b.runCrashingWaves,
+		}[name]
+		if step == nil {
+			return fmt.Errorf("-steps has %q, expected some of %s", name, allStepNames)
+		}
+		steps = append(steps, step)
+	}
+	for _, step := range append(steps, b.verifyRecords, b.verifyGuests) {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -139,12 +150,15 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 		return err
 	}
 	var seeded *seeder
-	b.fleet.Update(func(world *simhost.World) { seeded = seedWorld(world, b.settings, signer) })
+	b.fleet.Update(func(world *simhost.World) { seeded, err = seedWorld(world, b.settings, signer) })
+	if err != nil {
+		return err
+	}
 	b.printProgress("writing %d records to etcd", len(seeded.records))
 	if err := b.seedEtcd(ctx, plan, seeded.records); err != nil {
 		return fmt.Errorf("seed etcd: %w", err)
 	}
-	b.vmCount, seeded.records = seeded.vmCount+guestsPerHost*b.realHostCount, nil
+	b.vmCount, seeded.records, seeded.planner = seeded.vmCount+guestsPerHost*b.realHostCount, nil, nil
 	debug.FreeOSMemory()
 	go b.fleet.Run(ctx)
 
@@ -241,7 +255,7 @@ func (b *benchmark) waitForStatus(ctx context.Context, subject string, isDone fu
 
 func (b *benchmark) waitForAllNodes(ctx context.Context) error {
 	return b.waitForStatus(ctx, "every node", func(status *apiv1.ClusterStatus) bool {
-		return int(status.ConnectedHostCount) == b.hostCount+b.realHostCount && int(status.ConnectedStoreCount) == b.getStoreCount()+3 &&
+		return int(status.ConnectedHostCount) == b.hostCount+b.realHostCount && int(status.ConnectedStoreCount) == b.getStoreCount()+3-b.failedStoreCount &&
 			countConnected(status) == b.controllerCount
 	})
 }

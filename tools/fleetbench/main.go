@@ -11,12 +11,14 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"drainless/internal/testing/diskplan"
 )
 
 // settings are the command's flags.
 type settings struct {
 	hostCount, controllerCount, realHostCount int
-	binary, directory                         string
+	binary, directory, stepNames              string
 	diskMebibytes                             uint64
 	timeScale                                 float64
 	medianTransfer                            time.Duration
@@ -25,7 +27,7 @@ type settings struct {
 // The fleet keeps the proportions of 40,000 hosts, 600,000 VMs, waves of 3,000 hosts and 2,000 open migrations.
 func (s settings) getWaveHostCount() int { return s.hostCount * 3 / 40 }
 func (s settings) getConcurrency() int   { return s.hostCount / 20 }
-func (s settings) getStoreCount() int    { return max(s.hostCount/100, 3) }
+func (s settings) getStoreCount() int    { return s.hostCount / diskplan.HostsPerStore }
 
 func main() {
 	if err := run(); err != nil {
@@ -42,19 +44,20 @@ func run() error {
 	flag.IntVar(&s.hostCount, "hosts", 40_000, "simulated hosts, with 15 VMs each on average")
 	flag.IntVar(&s.controllerCount, "controllers", 5, "real controllers; each needs a descriptor per connected host")
 	flag.IntVar(&s.realHostCount, "real-hosts", 6, "real hosts, with two real guests each")
-	flag.Uint64Var(&s.diskMebibytes, "disk-mib", 40<<10, "size of each simulated VM's disk")
+	flag.Uint64Var(&s.diskMebibytes, "disk-mib", 0, "size of each simulated VM's only disk (default: two disks of 100 GiB to 4 TiB)")
 	flag.StringVar(&s.binary, "binary", "bin/drainless", "the drainless executable")
 	flag.StringVar(&s.directory, "directory", "", "directory for etcd's data and the logs, which is kept (default: a temporary one)")
 	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
 	flag.Float64Var(&s.timeScale, "time-scale", 10, "divisor of the reboots, pre-copies, health period and crash delay in the staged waves")
+	flag.StringVar(&s.stepNames, "steps", allStepNames, "the measurements to run, in order")
 	flag.Parse()
 	switch {
 	case s.timeScale < 1:
 		return fmt.Errorf("-time-scale is %g, expected at least 1", s.timeScale)
 	case s.hostCount < 80 || s.hostCount%2 != 0:
 		return fmt.Errorf("-hosts is %d, expected an even number of at least 80", s.hostCount)
-	case s.diskMebibytes < 1 || s.diskMebibytes > 1<<30:
-		return fmt.Errorf("-disk-mib is %d, expected 1 to %d", s.diskMebibytes, 1<<30)
+	case s.diskMebibytes > 64<<20:
+		return fmt.Errorf("-disk-mib is %d, expected at most %d", s.diskMebibytes, 64<<20)
 	case s.controllerCount < 3:
 		return fmt.Errorf("-controllers is %d, expected at least 3", s.controllerCount)
 	case s.realHostCount < 2:

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
@@ -19,6 +18,7 @@ import (
 	"drainless/internal/rpc/transport"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/diskplan"
 	"drainless/internal/testing/simhost"
 )
 
@@ -34,8 +34,9 @@ const (
 
 var vmGibibytes = []uint64{2, 2, 2, 4, 4, 4, 4, 8, 8, 16, 32}
 
-func formatHostName(index int) string { return fmt.Sprintf("simulated-%05d", index) }
-func formatVMName(index int) string   { return fmt.Sprintf("simulated-vm-%06d", index) }
+func formatHostName(index int) string  { return fmt.Sprintf("simulated-%05d", index) }
+func formatStoreName(index int) string { return fmt.Sprintf("simulated-store-%d", index) }
+func formatVMName(index int) string    { return fmt.Sprintf("simulated-vm-%06d", index) }
 
 // The simulated nodes check a token's fields and not its signature.
 func signInsecurely([]byte) []byte      { return make([]byte, ed25519.SignatureSize) }
@@ -43,22 +44,23 @@ func verifyInsecurely(_, _ []byte) bool { return true }
 
 // seeder gives the simulated nodes their VMs and replicas, and collects the matching records.
 type seeder struct {
-	world *simhost.World
-	// signer signs the configurations, which the leader verifies when it surveys a disk.
-	signer       vdisk.Signer
-	stores       []*simhost.Store
-	records      []record.Change
-	diskBytes    uint64
-	vmCount      int
-	segmentCount uint64
+	world   *simhost.World
+	planner *diskplan.Planner
+	stores  []*simhost.Store
+	records []record.Change
+	// diskBytes is the size of each VM's only disk. If it is zero, the disks are those of the target fleet.
+	diskBytes             uint64
+	vmCount, segmentCount int
 }
 
-func seedWorld(world *simhost.World, s settings, signer vdisk.Signer) *seeder {
-	result := &seeder{world: world, signer: signer, diskBytes: s.diskMebibytes << 20}
+// seedWorld needs the real signer, since the leader verifies the configurations when it surveys a disk.
+func seedWorld(world *simhost.World, s settings, signer vdisk.Signer) (*seeder, error) {
+	result := &seeder{world: world, planner: diskplan.New(world.Random, signer), diskBytes: s.diskMebibytes << 20}
 	for index := range s.getStoreCount() {
-		store := world.AddStore(fmt.Sprintf("simulated-store-%d", index), "")
+		store := world.AddStore(formatStoreName(index), diskplan.FormatRack(index, s.getStoreCount()))
+		store.Health.CapacityBytes = diskplan.StoreCapacityBytes
 		result.stores = append(result.stores, store)
-		result.addRecord(&record.Store{Name: store.Name, Address: store.Address})
+		result.addRecord(result.planner.AddStore(store.Name, store.Address, store.FailureDomain, store.GetIncarnation()))
 	}
 	deviation := 0
 	for index := range s.hostCount {
@@ -66,69 +68,77 @@ func seedWorld(world *simhost.World, s settings, signer vdisk.Signer) *seeder {
 		if deviation = -deviation; index%2 == 0 {
 			deviation = world.Random.IntN(11)
 		}
-		result.addHost(index, vmsPerHost+deviation, fmt.Sprintf("group-%d", index%max(s.hostCount/groupSize, 1)))
+		if err := result.addHost(index, vmsPerHost+deviation, fmt.Sprintf("group-%d", index%max(s.hostCount/groupSize, 1))); err != nil {
+			return nil, err
+		}
 		world.RunUntil(time.Now())
 	}
-	return result
+	return result, nil
 }
 
 func (s *seeder) addRecord(value record.Record) { s.records = append(s.records, record.Encode(value)) }
 
-func (s *seeder) addHost(index, vmCount int, group string) {
+func (s *seeder) addHost(index, vmCount int, group string) error {
 	h := s.world.AddHost(formatHostName(index), hostMemoryBytes, hostCPUCount)
 	h.FailureDomain, h.Labels = fmt.Sprintf("rack-%d", index/hostsPerDomain), map[string]string{"pool": simulatedPool}
 	s.addRecord(&record.Host{
 		Name: h.Name, BootId: h.GetBootID(), HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels,
 	})
 	for range vmCount {
-		s.addVM(h, group)
+		if err := s.addVM(h, group); err != nil {
+			return err
+		}
 		group = ""
 	}
+	return nil
 }
 
-func (s *seeder) addVM(h *simhost.Host, group string) {
+func (s *seeder) addVM(h *simhost.Host, group string) error {
 	random := s.world.Random
 	name, gibibytes := formatVMName(s.vmCount), vmGibibytes[random.IntN(len(vmGibibytes))]
-	disk := s.addDisk(name + "-0")
 	s.vmCount++
-	spec := &apiv1.VmSpec{
-		Id: random.Uint64(), Name: name, MemoryBytes: gibibytes << 30, VcpuCount: uint32(gibibytes / 2), Group: group, Pool: simulatedPool,
-		Disks: []*apiv1.DiskSpec{{Id: disk.Id, Name: disk.Name, SizeBytes: s.diskBytes, QueueCount: 8, QueueDepth: 128}},
-	}
+	spec := &apiv1.VmSpec{Id: random.Uint64(), Name: name, MemoryBytes: gibibytes << 30, VcpuCount: uint32(gibibytes / 2), Group: group, Pool: simulatedPool}
 	owner := &record.Holder{Host: h.Name, BootId: h.GetBootID(), GrantNumber: 1, AttemptId: random.Uint64()}
-	s.addRecord(&record.Vm{Spec: spec, CreateUnixNs: disk.CreateUnixNs, LastGrantNumber: 1, IsActive: true, Owner: owner})
-	grant := vdisk.Grant{Disk: vdisk.ID(disk.Id), Number: 1, Host: h.Name, BootID: owner.BootId, Attempt: owner.AttemptId}
+	assignment := &nodepb.Assignment{Spec: spec, AttemptId: owner.AttemptId, GrantNumber: 1, BootId: owner.BootId}
+	for index, sizeBytes := range s.drawDiskSizes() {
+		disk, err := s.addDisk(fmt.Sprint(name, "-", index), sizeBytes)
+		if err != nil {
+			return err
+		}
+		grant := vdisk.Grant{Disk: vdisk.ID(disk.Id), Number: 1, Host: h.Name, BootID: owner.BootId, Attempt: owner.AttemptId}
+		spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name, SizeBytes: sizeBytes, QueueCount: 8, QueueDepth: 128})
+		assignment.Disks = append(assignment.Disks, &nodepb.DiskAssignment{Grant: vdisk.SignToken(signInsecurely, grant)})
+	}
+	s.addRecord(&record.Vm{Spec: spec, CreateUnixNs: s.world.Now().UnixNano(), LastGrantNumber: 1, IsActive: true, Owner: owner})
 	// A host that has never connected has the nil link.
-	h.HandleCommand(nil, &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{Start: &nodepb.StartCopy{Assignment: &nodepb.Assignment{
-		Spec: spec, AttemptId: owner.AttemptId, GrantNumber: 1, BootId: owner.BootId, Disks: []*nodepb.DiskAssignment{{Grant: vdisk.SignToken(signInsecurely, grant)}},
-	}}}})
+	h.HandleCommand(nil, &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{Start: &nodepb.StartCopy{Assignment: assignment}}})
+	return nil
 }
 
-// addDisk splits the disk as the leader would.
-func (s *seeder) addDisk(name string) *record.Disk {
-	segmentBytes := segments.GetSegmentBytes(s.diskBytes, len(s.stores), s.segmentCount)
-	disk := &record.Disk{Id: s.world.Random.Uint64(), Name: name, SizeBytes: s.diskBytes, SegmentBytes: segmentBytes, CreateUnixNs: s.world.Now().UnixNano()}
-	for offset := uint64(0); offset < s.diskBytes; offset += segmentBytes {
-		s.addSegment(disk)
+func (s *seeder) drawDiskSizes() (sizes []uint64) {
+	if s.diskBytes != 0 {
+		return []uint64{s.diskBytes}
 	}
-	s.addRecord(disk)
-	return disk
+	for range diskplan.DisksPerVM {
+		sizes = append(sizes, diskplan.DrawDiskBytes(s.world.Random))
+	}
+	return sizes
 }
 
-func (s *seeder) addSegment(disk *record.Disk) {
-	segment := &record.Segment{Version: 1}
-	config := vdisk.SegmentConfig{Disk: vdisk.ID(disk.Id), Index: uint32(len(disk.Segments)), DiskBytes: s.diskBytes, SegmentBytes: disk.SegmentBytes, Version: 1}
-	for index := range config.Members {
-		store := s.stores[(int(s.segmentCount)+index)%len(s.stores)]
-		config.Members[index] = vdisk.Member{Node: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1}
-		segment.Members = append(segment.Members, &record.Member{Store: store.Name, Address: store.Address, Incarnation: store.GetIncarnation(), JoinedVersion: 1})
+func (s *seeder) addDisk(name string, sizeBytes uint64) (*record.Disk, error) {
+	disk, err := s.planner.AddDisk(name, sizeBytes)
+	if err != nil {
+		return nil, fmt.Errorf("place disk %s: %w", name, err)
 	}
-	install := &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: [][]byte{vdisk.SignToken(s.signer, config)}}}}
-	for _, member := range config.Members {
-		s.world.GetStore(member.Node).HandleCommand(nil, install)
+	for index, token := range s.planner.SignConfigurations(disk) {
+		install := &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: [][]byte{token}}}}
+		for _, member := range disk.Segments[index].Members {
+			s.world.GetStore(member.Store).HandleCommand(nil, install)
+		}
 	}
-	disk.Segments = append(disk.Segments, segment)
-	s.segmentCount++
+	s.segmentCount += len(disk.Segments)
+	s.addRecord(disk.Disk)
+	return disk.Disk, nil
 }
 
 // seedEtcd founds the controllers' etcd cluster in their data directories, and commits records to it.

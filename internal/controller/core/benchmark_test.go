@@ -41,7 +41,7 @@ func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
 	f := &benchmarkFleet{hostHellos: map[string]*nodepb.HostHello{}, storeHellos: map[string]*nodepb.StoreHello{}, segments: map[string][]segmentName{}}
 	add := func(value record.Record) { f.changes = append(f.changes, record.Encode(value)) }
 	random := rand.New(rand.NewPCG(rand.Uint64(), 1))
-	planner, storeCount := diskplan.New(random), hostCount/diskplan.HostsPerStore
+	planner, storeCount := diskplan.New(random, nil), hostCount/diskplan.HostsPerStore
 	for index := range storeCount {
 		name, position := fmt.Sprint(prefix, "store-", index), &nodepb.StorePosition{Incarnation: random.Uint64()}
 		stored := planner.AddStore(name, fmt.Sprintf("10.1.%d.%d:7410", index/250, index%250), prefix+diskplan.FormatRack(index, storeCount), position.Incarnation)
@@ -63,7 +63,7 @@ func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
 					}
 				}
 				spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name})
-				add(disk)
+				add(disk.Disk)
 			}
 			add(&record.Vm{Spec: spec, LastGrantNumber: 1, IsActive: true, Owner: &record.Holder{Host: host, BootId: 1, GrantNumber: 1, AttemptId: 1}})
 			hello.Copies = append(hello.Copies, &nodepb.CopyReport{VmId: spec.Id, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 1, AttemptId: 1})

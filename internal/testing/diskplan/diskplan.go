@@ -56,10 +56,10 @@ type Planner struct {
 	random  *rand.Rand
 }
 
-// New returns a Planner without store nodes.
-func New(random *rand.Rand) *Planner {
+// New returns a Planner without store nodes. Only SignConfigurations needs signer.
+func New(random *rand.Rand, signer vdisk.Signer) *Planner {
 	env := environment{now: time.Now()}
-	config := segments.Config{Environment: env, Writes: writes.NewGroup(env), Random: random, Logger: slog.New(slog.DiscardHandler)}
+	config := segments.Config{Environment: env, Writes: writes.NewGroup(env), Random: random, Signer: signer, Logger: slog.New(slog.DiscardHandler)}
 	return &Planner{manager: segments.New(config, nil), random: random}
 }
 
@@ -71,12 +71,16 @@ func (p *Planner) AddStore(name, address, failureDomain string, incarnation uint
 	return &record.Store{Name: name, Address: address, FailureDomain: failureDomain}
 }
 
-// AddDisk returns the record of a disk that has had no grant outside the records.
-func (p *Planner) AddDisk(name string, sizeBytes uint64) (*record.Disk, error) {
+// AddDisk returns a disk that has had no grant outside the records.
+func (p *Planner) AddDisk(name string, sizeBytes uint64) (*segments.Disk, error) {
 	disk := &record.Disk{Id: p.random.Uint64(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: time.Now().UnixNano(), HasAllGrants: true}
 	if err := p.manager.PlaceSegments(disk, 0); err != nil {
 		return nil, err
 	}
-	p.manager.LoadDisk(disk)
-	return disk, nil
+	return p.manager.LoadDisk(disk), nil
+}
+
+// SignConfigurations returns a token for each segment of a result of AddDisk.
+func (p *Planner) SignConfigurations(disk *segments.Disk) [][]byte {
+	return p.manager.SignConfigurations(disk, 0)
 }
