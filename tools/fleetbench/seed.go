@@ -130,10 +130,9 @@ func (s *seeder) addDisk(name string, sizeBytes uint64) (*record.Disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("place disk %s: %w", name, err)
 	}
-	for index, token := range s.planner.SignConfigurations(disk) {
-		install := &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: [][]byte{token}}}}
-		for _, member := range disk.Segments[index].Members {
-			s.world.GetStore(member.Store).HandleCommand(nil, install)
+	for _, token := range s.planner.SignConfigurations(disk) {
+		if err := s.world.FoundSegment(token); err != nil {
+			return nil, err
 		}
 	}
 	s.segmentCount += len(disk.Segments)

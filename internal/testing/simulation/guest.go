@@ -302,7 +302,9 @@ func (g *guest) drawRequest(b *boot) *request {
 
 // getFirstHotSector returns where on the disk the guest's sectors begin.
 func (w *world) getFirstHotSector() uint64 {
-	if w.profile.hasTwoSegments {
+	if segmentCount := uint64(w.getSegmentCount()); w.profile.isStriped {
+		return segmentCount*segmentBytes/virtioblk.SectorBytes - hotSectorCount/2
+	} else if segmentCount > 1 {
 		return segmentBytes/virtioblk.SectorBytes - hotSectorCount/2
 	}
 	return 0

@@ -49,7 +49,9 @@ type blockHistory struct {
 }
 
 func (w *world) getSegmentCount() int {
-	if w.profile.hasTwoSegments {
+	if w.profile.isStriped {
+		return 4
+	} else if w.profile.hasTwoSegments {
 		return 2
 	}
 	return 1
@@ -143,10 +145,16 @@ func (m *membershipOracle) getDiskBlock(hotIndex int) uint64 {
 	return m.world.getFirstHotSector()/sectorsPerBlock + uint64(hotIndex)
 }
 
-const segmentBlocks = segmentBytes / vdisk.BlockBytes
+// getLayout returns the layout that the controller is expected to choose, without the size of the disk.
+func (w *world) getLayout() vdisk.Layout {
+	if w.profile.isStriped {
+		return vdisk.Layout{UnitBytes: vdisk.StripeBytes, SegmentCount: w.getSegmentCount()}
+	}
+	return vdisk.Layout{UnitBytes: segmentBytes, SegmentCount: w.getSegmentCount()}
+}
 
 func (m *membershipOracle) recordAcceptance(segmentIndex uint32, write vdisk.RecordedWrite) {
-	m.visitHotBlocks(uint64(segmentIndex)*segmentBlocks+write.FirstBlock, write.BlockCount, func(b *blockHistory) {
+	m.visitHotBlocks(m.world.getLayout().GetDiskBlock(int(segmentIndex), write.FirstBlock), write.BlockCount, func(b *blockHistory) {
 		if epoch := vdisk.Epoch(write.Epoch); epoch > b.epoch {
 			b.epoch, b.sequences, b.completedCount = epoch, b.sequences[:0], 0
 		}
@@ -199,10 +207,11 @@ func (m *membershipOracle) checkQuorums() {
 	}
 	for index, b := range m.blocks {
 		block := m.getDiskBlock(index)
-		config := &m.getSegment(uint32(block / segmentBlocks)).latest
+		location := m.world.getLayout().LocateRange(block, 1)
+		config := &m.getSegment(uint32(location.SegmentIndex)).latest
 		m.checkVoters(config, fmt.Sprintf("the completed write %s of block %d", b.completed, block), func(node *storetest.Node) bool {
 			var stored [1]engine.Block
-			node.Engine.BeginRead(engine.SegmentKey{Disk: config.Disk, Index: config.Index}, engine.ViewHighest, block%segmentBlocks, stored[:], nil)
+			node.Engine.BeginRead(engine.SegmentKey{Disk: config.Disk, Index: config.Index}, engine.ViewHighest, location.FirstBlock, stored[:], nil)
 			return stored[0].Version.Less(b.completed)
 		})
 	}

@@ -17,7 +17,9 @@ type profile struct {
 	hostCount, storeCount int
 	// hasTwoSegments puts a segment boundary between the blocks that the guest uses.
 	hasTwoSegments bool
-	hasEventIndex  bool
+	// isStriped instead puts the end of a row of stripes there. Only a test sets it.
+	isStriped     bool
+	hasEventIndex bool
 	// firstRingIndex makes the ring indexes wrap around in some runs.
 	firstRingIndex uint16
 
