@@ -44,7 +44,8 @@ func (g *group) recordReplacedVoter(s *Store, voter *record.Member) {
 	isVoter := func(member *record.Member) bool { return isSameDirectory(member, voter) }
 	if voter.Incarnation != 0 && !slices.ContainsFunc(g.Members, isVoter) && !slices.ContainsFunc(g.ReplacedVoters, isVoter) &&
 		!slices.Contains(s.AbandonedIncarnations, voter.Incarnation) {
-		g.edit().ReplacedVoters = append(g.ReplacedVoters, voter)
+		edited := g.edit()
+		edited.ReplacedVoters = append(edited.ReplacedVoters, voter)
 	}
 }
 

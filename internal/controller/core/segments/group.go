@@ -273,7 +273,8 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 		g.formerReplicas = append(g.formerReplicas, formerReplica{store: r.store, session: r.store.session, reportedVersion: r.reportedVersion})
 		isAbandoned := !r.store.isPresent() && slices.Contains(r.store.AbandonedIncarnations, getMember(previous, index).Incarnation)
 		if index != learnerIndex && !isAbandoned && !slices.Contains(g.ReplacedStores, r.store.Name) {
-			g.edit().ReplacedStores = append(g.ReplacedStores, r.store.Name)
+			edited := g.edit()
+			edited.ReplacedStores = append(edited.ReplacedStores, r.store.Name)
 			r.store.evictionTime, r.store.unreportedFreedBytes = m.config.GetTime(), g.getLiveBytes()
 		}
 	}
