@@ -8,4 +8,4 @@
 
 **Open.** A host [needs only its certificate](../../../docs/install.md) to join and take VMs. A compromised one can send exactly the Hello of an honest one, so any rule that refuses it refuses both. A fix needs a second source of the pool and capacity, such as an operator's approval, and every documented way to add a host would then stop working.
 
-**Test.** `TestDeclaredCapacityOfANewHostAttractsNoVM`, which is expected to fail.
+**Test.** `TestDeclaredCapacityOfANewHostAttractsNoVM`. It passes since hosts need an [approval](../../decisions/reboot-permits.md).

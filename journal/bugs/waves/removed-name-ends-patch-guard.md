@@ -6,6 +6,6 @@
 
 **Fix.** So does a removed name, and one that was confirmed down and returns on another machine. A removed host passes its wait for an acknowledgement to the next name on its machine, once.
 
-**Still open,** as `removed-name-ends-patch-guard`. A reused name that is itself in a wave or has an open hook keeps its own guards and inherits none. Between a host's removal and the next agent's Hello, its machine does not count as released: `TestMachineOfARemovedHostStaysReleasedWithoutAnAgent` is expected to fail. No command could end that release, and a refusal of the removal would break a step that release 1396873 accepts.
+**The remaining cases,** a removal before the acknowledgement and a reused name that is itself in a wave, were `removed-name-ends-patch-guard`. [Permits](../../decisions/reboot-permits.md) replace the inheritance and fix both.
 
 **Tests.** `TestReusedNameInheritsTheWaitForAnAcknowledgement`, `TestRemovedHostPassesItsWaitForAnAcknowledgementOnce`.
