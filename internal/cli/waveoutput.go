@@ -31,7 +31,7 @@ func describeWave(wave *apiv1.Wave) string {
 
 // describeWaveState adds the failed hosts, without which "finished" would read as a success.
 func describeWaveState(wave *apiv1.Wave) string {
-	if wave.FailedCount == 0 {
+	if wave.FailedCount == 0 || wave.State != apiv1.WaveState_WAVE_STATE_FINISHED {
 		return formatEnum(wave.State)
 	}
 	return fmt.Sprintf("%s; %d of %d hosts failed", formatEnum(wave.State), wave.FailedCount, wave.Drain.HostCount)
