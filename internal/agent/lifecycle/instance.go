@@ -28,7 +28,8 @@ const retryInterval = time.Second
 // Priority puts the host's pauses ahead of its other work. priority.Pauses implements it.
 type Priority interface {
 	RaiseGuest(guest vmm.Instance) (lower func())
-	WaitForPauses()
+	ScheduleReplay(replay func())
+	WaitForTeardownTurn()
 }
 
 // Directory is the state of one instance that survives the agent.
@@ -266,6 +267,7 @@ func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint
 		Assignment:           assignment,
 		Resources:            i.directory,
 		Clock:                i.host.DiskClock,
+		ScheduleReplay:       i.host.Priority.ScheduleReplay,
 		BufferAccount:        i.host.BufferAccount,
 		Scheduler:            i.host.Scheduler,
 		Logger:               i.host.Logger,
@@ -365,7 +367,7 @@ func (i *Instance) killGuest(done func()) {
 			if i.host.WaitForFrames != nil {
 				i.host.WaitForFrames(i.directory.GetPath())
 			}
-			i.host.Priority.WaitForPauses()
+			i.host.Priority.WaitForTeardownTurn()
 		}
 		return i.host.Driver.Destroy(i.directory.GetPath())
 	}, func(err error) {

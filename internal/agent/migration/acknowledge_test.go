@@ -84,7 +84,7 @@ func TestPauseOfAVMMThatStopsByItselfWaitsForNoStoreNode(t *testing.T) {
 func TestAnnouncedPauseWaitsForTheStoreOnlyUntilItBegins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link, incoming := connectStreams(t)
-		require.NoError(t, link.AnnouncePause())
+		require.NoError(t, link.AnnouncePause(0))
 		acknowledged := requestBlockedAck(t, link)
 		incoming.confirmed <- nil
 		require.NoError(t, <-acknowledged)

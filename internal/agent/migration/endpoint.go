@@ -118,6 +118,9 @@ func (e *Endpoint) serveConnection(conn transport.Conn) {
 func (e *Endpoint) Send(peer *handoff.Peer, message *handoff.Message) (step func()) {
 	value, _ := e.streams.Load(attemptKey{message.VmId, message.AttemptId})
 	if s, exists := value.(*stream); exists && s.claimKind(message.Kind) {
+		if message.Kind == handoff.Kind_KIND_COMMIT {
+			return func() { s.sendCommit(message) }
+		}
 		return func() { _ = s.sendMessage(message) } // A failure closes the stream, and the Machine retries.
 	}
 	go e.sendOnNewStream(peer, message)
@@ -130,9 +133,7 @@ func (e *Endpoint) sendOnNewStream(peer *handoff.Peer, message *handoff.Message)
 	e.waitForPhase(message.AttemptId, PhaseReplay)
 	s, err := e.dialStream(context.Background(), peer, answerTimeout)
 	if err == nil {
-		if err = s.sendMessage(message); err == nil {
-			err = s.readFrames(answerTimeout)
-		}
+		err = s.exchangeMessage(message)
 	}
 	e.config.Logger.Debug("repeated a handoff message", "migration_id", fmt.Sprintf("%016x", message.AttemptId),
 		"kind", message.Kind.String(), "peer", peer.Name, "end", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"syscall"
 	"time"
 
@@ -18,7 +19,8 @@ import (
 // outgoingLink implements Link.
 type outgoingLink struct {
 	*stream
-	ctx context.Context
+	destination *handoff.Peer
+	ctx         context.Context
 	// keepOpen keeps the end of ctx from closing the stream.
 	keepOpen func() bool
 	// limiter is nil without a bandwidth limit. It applies until precopyCtx ends, at the pause.
@@ -26,7 +28,9 @@ type outgoingLink struct {
 	precopyCtx context.Context
 	endPrecopy context.CancelFunc
 	// isInBulk is true during SendBulk.
-	isInBulk, hasAnnouncedPause bool
+	isInBulk bool
+	// endAnnouncement is nil until AnnouncePause.
+	endAnnouncement func()
 }
 
 // Dial is a Dialer.
@@ -34,7 +38,8 @@ func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link
 	defer processors.Reserve()() // Disk requests must not wait behind the TLS handshake.
 	event := newPhaseEvent(command.Assignment, e.config.Host, command.Destination)
 	e.reachPhase(*event, PhasePrepare)
-	s, err := e.dialStream(ctx, &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress}, peerTimeout)
+	destination := &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress}
+	s, err := e.dialStream(ctx, destination, peerTimeout)
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return nil, handoff.AttributeError(handoff.SideDestination, err)
@@ -44,13 +49,14 @@ func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link
 		return nil, err
 	}
 	s.key, s.phaseEvent = attemptKey{command.Assignment.Spec.Id, command.Assignment.AttemptId}, event
+	s.commitRepetitions = make(chan *handoff.Message, 1)
 	e.streams.Store(s.key, s)
 	go func() {
 		err := fmt.Errorf("the stream to %s ended: %w", command.Destination, s.readFrames(idleTimeout))
 		e.config.GetVM(s.key.vmID).Update(func(machine *handoff.Machine) { machine.FailTransfer(s.key.attemptID, err) })
 	}()
 	// Closing the stream interrupts a blocked write.
-	l := &outgoingLink{stream: s, ctx: ctx, keepOpen: context.AfterFunc(ctx, s.close)}
+	l := &outgoingLink{stream: s, destination: destination, ctx: ctx, keepOpen: context.AfterFunc(ctx, s.close)}
 	l.precopyCtx, l.endPrecopy = context.WithCancel(ctx)
 	if limit := command.Options.GetBandwidthBytesPerSecond(); limit > 0 {
 		l.limiter = rate.NewLimiter(rate.Limit(limit), vmm.MaxChunkBytes)
@@ -68,6 +74,7 @@ func (l *outgoingLink) SendPrepare(prepare *handoff.Message) error {
 	return l.waitWithKeepalive(func(ctx context.Context) error {
 		select {
 		case <-l.launched:
+			go l.keepStandby(l.destination)
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
@@ -134,21 +141,25 @@ func (l *outgoingLink) WaitForChunkAck() (report []byte, err error) {
 	}
 }
 
-func (l *outgoingLink) AnnouncePause() error {
-	l.hasAnnouncedPause = true
-	context.AfterFunc(l.ctx, l.endpoint.config.Pauses.BeginPause())
-	return l.writeFrame(framePauseNotice, false, []byte{1})
+func (l *outgoingLink) AnnouncePause(lead time.Duration) error {
+	l.endAnnouncement = l.endpoint.config.Pauses.AnnouncePause(lead)
+	context.AfterFunc(l.ctx, l.endAnnouncement)
+	return l.writeFrame(framePauseNotice, false, []byte{byte(min(lead/leadUnit+1, math.MaxUint8))})
 }
 
 func (l *outgoingLink) BeginPause() error {
 	l.endPrecopy()
 	// The priority of an announcement may have timed out.
 	context.AfterFunc(l.ctx, l.endpoint.config.Pauses.BeginPause())
+	if l.endAnnouncement != nil {
+		l.endAnnouncement()
+	}
 	// After an announcement no acknowledgement is outstanding, so the notice can wait for the next flush.
-	return l.writeFrame(framePauseNotice, !l.hasAnnouncedPause)
+	return l.writeFrame(framePauseNotice, l.endAnnouncement == nil)
 }
 
 func (l *outgoingLink) SendState(state *handoff.Message, roundTrip time.Duration) error {
+	l.roundTrip.Store(int64(roundTrip))
 	if err := l.sendMessage(state); err != nil {
 		return err
 	}

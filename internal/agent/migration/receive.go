@@ -53,9 +53,11 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 	case frameLaunched:
 		task.SendSignal(s.launched)
 	case framePauseNotice:
-		s.beginIncomingPause()
 		if len(payload) == 0 {
+			s.beginIncomingPause(0)
 			s.endQuorumWaits()
+		} else {
+			s.beginIncomingPause(time.Duration(payload[0]) * leadUnit)
 		}
 	case frameChunk:
 		s.loadChunk(payload)
@@ -80,9 +82,15 @@ func (s *stream) loadChunk(chunk []byte) {
 	}
 }
 
-func (s *stream) beginIncomingPause() {
-	if s.endPause == nil && s.incoming != nil {
-		s.endPause = s.endpoint.config.Pauses.BeginPause()
+// beginIncomingPause raises the guest only just before the pause, because that priority expires.
+func (s *stream) beginIncomingPause(lead time.Duration) {
+	if s.incoming == nil {
+		return
+	}
+	if s.endPause == nil {
+		s.endPause = s.endpoint.config.Pauses.AnnouncePause(lead)
+	}
+	if lead <= leadUnit {
 		s.updateVM(func(*handoff.Machine) { s.incoming.RaisePriority() })
 	}
 }
@@ -106,6 +114,7 @@ func (s *stream) updateVM(change func(*handoff.Machine)) {
 
 func (s *stream) handleMessage(message *handoff.Message) error {
 	config, peerName := &s.endpoint.config, s.conn.Peer().Name
+	s.isCommitUnanswered.Store(false)
 	isPrepare := message.Kind == handoff.Kind_KIND_PREPARE
 	if isPrepare {
 		if s.key != (attemptKey{}) {

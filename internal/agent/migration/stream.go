@@ -34,7 +34,8 @@ const (
 	// frameSynced holds the load report of the destination's VMM.
 	frameSynced
 	// framePauseNotice precedes the pause, so that the destination raises its priority first.
-	// Without a payload it says that the pause has begun. With one, the guest still runs.
+	// Without a payload it says that the pause has begun. With one, the guest still runs,
+	// and its byte is the time until the pause, in units of leadUnit and rounded up.
 	framePauseNotice
 	// frameLaunched says that the destination's VMM can take chunks.
 	frameLaunched
@@ -44,6 +45,7 @@ const (
 
 const (
 	maxFrameBytes = 4 * vmm.MaxChunkBytes
+	leadUnit      = 10 * time.Millisecond
 	// maxUnsentBytes is what the kernel still sends of a round that has yielded to a pause.
 	// See journal/decisions/network-pauses.md.
 	maxUnsentBytes = 256 << 10
@@ -89,6 +91,11 @@ type stream struct {
 	phaseEvent *PhaseEvent
 	// hasReachedReplay is set at the first Running. A Commit that its repetition has overtaken gets a second.
 	hasReachedReplay atomic.Bool
+	// commitRepetitions is nil except on a source's own stream, where it leads to keepStandby.
+	commitRepetitions chan *handoff.Message
+	// roundTrip is a time.Duration, and isCommitUnanswered is true from a Commit until the next message.
+	roundTrip          atomic.Int64
+	isCommitUnanswered atomic.Bool
 
 	writeMutex sync.Mutex
 	writer     *frame.Writer

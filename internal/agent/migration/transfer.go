@@ -40,8 +40,8 @@ type Link interface {
 	Flush() error
 	WaitForChunkAck() (report []byte, err error)
 	SendBulk(send func() error) error
-	// AnnouncePause gives both hosts priority, once something is flushed.
-	AnnouncePause() error
+	// AnnouncePause gives both hosts priority, once something is flushed, for a pause that begins after lead.
+	AnnouncePause(lead time.Duration) error
 	// BeginPause lifts the bandwidth limit, and tells the destination, whose acknowledgements then wait for no store node.
 	BeginPause() error
 	// SendState keeps the connection open for the rest of the exchange.
@@ -81,6 +81,9 @@ type Transfer struct {
 	link        Link
 	volumes     *volume.Set
 	isSuspended bool
+	// barrierTime is zero unless a barrier has been released.
+	barrierTime       time.Time
+	hasAnnouncedPause bool
 	// state is the message that ConfirmPause has prepared.
 	state               *handoff.Message
 	pauseTime, stopTime time.Time
@@ -299,6 +302,7 @@ func (t *Transfer) WaitForPausePermission(timeout time.Duration) (barrierTime ti
 	scheduler := t.config.Scheduler
 	for deadline := scheduler.Now().Add(timeout); ; {
 		scheduler.RunCallback(func() { barrierTime, isPermitted = t.config.Machine.CheckPause(t.attemptID) })
+		t.barrierTime = barrierTime
 		// QEMU starts its dirty log directly after the permission.
 		if err := t.volumes.CheckRingsLoggable(); err != nil {
 			return barrierTime, false, &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: fmt.Errorf("%w: %w", vmm.ErrUnloadable, err)}
@@ -309,9 +313,13 @@ func (t *Transfer) WaitForPausePermission(timeout time.Duration) (barrierTime ti
 	}
 }
 
-// AnnouncePause implements vmm.Stream.
+// AnnouncePause implements vmm.Stream. Only its first call has an effect.
 func (t *Transfer) AnnouncePause() error {
-	if err := t.link.AnnouncePause(); err != nil {
+	if t.hasAnnouncedPause {
+		return nil
+	}
+	t.hasAnnouncedPause = true
+	if err := t.link.AnnouncePause(max(0, t.barrierTime.Sub(t.config.Scheduler.Now()))); err != nil {
 		return attributeToLink(err)
 	}
 	return t.checkRoundTrip()

@@ -25,13 +25,17 @@ type Pauses struct {
 	pauseCount int
 	// idle is closed when pauseCount reaches zero, and nil while nothing waits for that.
 	idle chan struct{}
+	// peakCount is the highest pauseCount since that was last zero.
+	peakCount int
+	// teardownTime is the earliest time of the next teardown.
+	teardownTime time.Time
 }
 
 // limitPriority returns a function that calls release once. A timer calls it after
-// maxDeferral: a stuck pause must not slow the host's other work.
-func limitPriority(release func()) func() {
+// limit: a stuck pause must not slow the host's other work.
+func limitPriority(release func(), limit time.Duration) func() {
 	release = sync.OnceFunc(release)
-	timeout := time.AfterFunc(maxDeferral, release)
+	timeout := time.AfterFunc(limit, release)
 	return func() {
 		timeout.Stop()
 		release()
@@ -39,21 +43,29 @@ func limitPriority(release func()) func() {
 }
 
 // BeginPause counts a pause until end is called. end may be called more than once.
-func (p *Pauses) BeginPause() (end func()) {
+func (p *Pauses) BeginPause() (end func()) { return p.AnnouncePause(0) }
+
+// AnnouncePause is BeginPause for a pause that begins after lead.
+func (p *Pauses) AnnouncePause(lead time.Duration) (end func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.pauseCount++; p.isRealtime && p.pauseCount == 1 {
 		_ = realtime.SetProcessRaised(true) // It succeeded in EnableRealtime.
 	}
-	return limitPriority(p.endPause)
+	p.peakCount = max(p.peakCount, p.pauseCount)
+	return limitPriority(p.endPause, lead+maxDeferral)
 }
 
 func (p *Pauses) endPause() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.peakCount >= minStormPauseCount {
+		p.teardownTime = time.Now().Add(stormTeardownDelay)
+	}
 	if p.pauseCount--; p.pauseCount > 0 {
 		return
 	}
+	p.peakCount = 0
 	if p.idle != nil {
 		close(p.idle)
 		p.idle = nil
@@ -73,7 +85,7 @@ func (p *Pauses) GetPauseCount() int {
 // RaiseGuest gives a guest priority for its pause. lower may be called more than once.
 func (p *Pauses) RaiseGuest(guest vmm.Instance) (lower func()) {
 	if p.isRealtime {
-		return limitPriority(guest.RaisePriority())
+		return limitPriority(guest.RaisePriority(), maxDeferral)
 	}
 	return func() {}
 }
@@ -86,7 +98,9 @@ func (p *Pauses) EnableRealtime() error {
 }
 
 // WaitForPauses returns when no pause is open, or after maxDeferral.
-func (p *Pauses) WaitForPauses() {
+func (p *Pauses) WaitForPauses() { p.waitUntilIdle(maxDeferral) }
+
+func (p *Pauses) waitUntilIdle(timeout time.Duration) {
 	p.mutex.Lock()
 	if p.pauseCount == 0 {
 		p.mutex.Unlock()
@@ -99,6 +113,6 @@ func (p *Pauses) WaitForPauses() {
 	p.mutex.Unlock()
 	select {
 	case <-idle:
-	case <-time.After(maxDeferral):
+	case <-time.After(timeout):
 	}
 }

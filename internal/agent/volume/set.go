@@ -25,6 +25,8 @@ type Config struct {
 	// Clock and BufferAccount may be nil.
 	Clock         blk.Clock
 	BufferAccount *blk.Account
+	// ScheduleReplay is blk.Config.ScheduleReplay.
+	ScheduleReplay func(replay func())
 	// ExtraFeatures are virtio features that the devices offer besides the usual ones.
 	ExtraFeatures uint64
 	// CanStayStopped is true if a running guest may leave its devices stopped, as in

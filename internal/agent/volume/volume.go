@@ -138,19 +138,20 @@ func (v *volume) serveDevice(isIntakeBlocked bool) error {
 		return err
 	}
 	v.device, err = blk.New(blk.Config{
-		Clock:         config.Clock,
-		SizeBytes:     v.spec.SizeBytes,
-		Serial:        vdisk.ID(v.spec.Id).String(),
-		QueueCount:    queueCount,
-		QueueSize:     queueSize,
-		Account:       config.BufferAccount,
-		ReadCredit:    &v.set.readCredit,
-		Log:           log[:logBytes],
-		IntakeTimes:   log[logBytes:],
-		Storage:       v,
-		KeepOutcome:   v.attachment.KeepOutcome,
-		ExtraFeatures: config.ExtraFeatures,
-		OnFailure:     func(err error) { config.Logger.Error("the device has stopped", "disk", v.spec.Name, "error", err) },
+		Clock:          config.Clock,
+		SizeBytes:      v.spec.SizeBytes,
+		Serial:         vdisk.ID(v.spec.Id).String(),
+		QueueCount:     queueCount,
+		QueueSize:      queueSize,
+		ScheduleReplay: config.ScheduleReplay,
+		Account:        config.BufferAccount,
+		ReadCredit:     &v.set.readCredit,
+		Log:            log[:logBytes],
+		IntakeTimes:    log[logBytes:],
+		Storage:        v,
+		KeepOutcome:    v.attachment.KeepOutcome,
+		ExtraFeatures:  config.ExtraFeatures,
+		OnFailure:      func(err error) { config.Logger.Error("the device has stopped", "disk", v.spec.Name, "error", err) },
 	})
 	if err == nil {
 		v.device.SetIntakeBlocked(isIntakeBlocked)

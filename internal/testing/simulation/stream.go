@@ -227,7 +227,7 @@ func (s *stream) ReachPhase(reached migration.Phase) {
 }
 
 // The rest of migration.Link shares a host's link and CPUs among several VMs.
-func (s *stream) SendBulk(send func() error) error { return send() }
-func (s *stream) Flush() error                     { return nil }
-func (s *stream) AnnouncePause() error             { return nil }
-func (s *stream) BeginPause() error                { return nil }
+func (s *stream) SendBulk(send func() error) error  { return send() }
+func (s *stream) Flush() error                      { return nil }
+func (s *stream) AnnouncePause(time.Duration) error { return nil }
+func (s *stream) BeginPause() error                 { return nil }

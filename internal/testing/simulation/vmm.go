@@ -62,9 +62,10 @@ func (d driver) Destroy(path string) error {
 	return nil
 }
 
-// RaiseGuest and WaitForPauses implement lifecycle.Priority for a host with one VM.
+// RaiseGuest, ScheduleReplay and WaitForTeardownTurn implement lifecycle.Priority for a host with one VM.
 func (a *agent) RaiseGuest(guest vmm.Instance) (lower func()) { return guest.RaisePriority() }
-func (a *agent) WaitForPauses()                               {}
+func (a *agent) ScheduleReplay(replay func())                 { replay() }
+func (a *agent) WaitForTeardownTurn()                         {}
 
 // instance implements vmm.Instance.
 type instance struct {

@@ -45,6 +45,8 @@ type Config struct {
 	Clock Clock
 	// IntakeTimes is nil, or GetIntakeTimeBytes of 8-byte aligned memory that survives with Log.
 	IntakeTimes []byte
+	// ScheduleReplay, if not nil, delays a replay of over maxImmediateReplayCount requests, and the new requests behind it.
+	ScheduleReplay func(replay func())
 	// ExtraFeatures are offered beside Features.
 	ExtraFeatures uint64
 	// Log is at least GetLogBytes(QueueCount, QueueSize) bytes of memory that survives a

@@ -54,7 +54,7 @@ func (r *run) scanQueues(queues []*queue) {
 // takeAndComplete returns true if the caller has become the dispatcher.
 func (r *run) takeAndComplete(queues []*queue) bool {
 	defer r.device.unlockGuestMemory(r.device.lockGuestMemory())
-	if !r.isOpen() {
+	if !r.isOpen() || r.isReplayDeferred.Load() {
 		return false
 	}
 	isFirstScan := !r.hasLoadedLog

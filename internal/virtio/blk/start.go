@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
@@ -63,6 +64,8 @@ type run struct {
 	interrupt func(queueIndex int)
 	schedule  func(task func())
 
+	// isReplayDeferred prevents the first scan.
+	isReplayDeferred atomic.Bool
 	// hasLoadedLog is false until the first scan has admitted the replays.
 	hasLoadedLog bool
 	nextCounter  uint64
@@ -132,12 +135,33 @@ func (d *Device) Start(config StartConfig) error {
 	if r.session, err = d.config.Storage.Start(plan.mode, r.finishOperations); err != nil {
 		return fmt.Errorf("start of the storage session: %w", err)
 	}
+	isDeferred := d.config.ScheduleReplay != nil && plan.countReplays() > maxImmediateReplayCount
+	r.isReplayDeferred.Store(isDeferred)
 	if err := d.openRun(r, plan, config.Queues); err != nil {
 		r.session.Stop()
 		return err
 	}
-	r.scheduleScan()
+	if isDeferred {
+		d.config.ScheduleReplay(r.startDeferredReplay)
+	} else {
+		r.scheduleScan()
+	}
 	return nil
+}
+
+// maxImmediateReplayCount is the largest replay that takes less time than a pause.
+const maxImmediateReplayCount = 128
+
+func (p *startPlan) countReplays() (replayCount int) {
+	for _, repair := range p.repairs {
+		replayCount += repair.PendingCount
+	}
+	return replayCount
+}
+
+func (r *run) startDeferredReplay() {
+	r.isReplayDeferred.Store(false)
+	r.scheduleScan()
 }
 
 func (d *Device) newRun(config StartConfig) (*run, error) {

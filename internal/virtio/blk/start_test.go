@@ -242,3 +242,23 @@ func TestNotifyReplayedWaitsOnlyForReplays(t *testing.T) {
 	require.True(t, isReplayed)
 	require.Equal(t, 1, f.device.GetPendingCount())
 }
+
+func TestLongReplayAndTheRequestsBehindItWaitForTheirTurn(t *testing.T) {
+	const replayCount = 200
+	f := newStoppedFixture(t, blktest.GuestConfig{QueueCount: 1, QueueSize: 256, MaxDataBytes: blockBytes, Features: blk.Features})
+	var replay func()
+	f.config.ScheduleReplay = func(task func()) { replay = task }
+	f.createDevice()
+	f.startDevice()
+	require.Nil(t, replay)
+	for range replayCount {
+		f.submitRead(0, 0, blockBytes)
+	}
+	f.startDevice()
+	f.submitRead(0, 0, blockBytes)
+	require.Equal(t, replayCount, f.device.GetPendingCount())
+	replay()
+	require.Equal(t, replayCount+1, f.device.GetPendingCount())
+	f.storage.CompleteAll()
+	require.Zero(t, f.device.GetPendingCount())
+}

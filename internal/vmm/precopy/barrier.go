@@ -21,6 +21,10 @@ func (c *Copier) waitForBarrier(ctx context.Context, pauseTime time.Time) error 
 	if err := c.sendRoundAhead(ctx, pauseTime, earlyRoundLead, negligibleBytes); err != nil {
 		return err
 	}
+	// At pauseTime, an announcement would wait behind the pauses that have begun.
+	if err := c.stream.AnnouncePause(); err != nil {
+		return err
+	}
 	if err := c.sendRoundAhead(ctx, pauseTime, lastRoundLead, 0); err != nil {
 		return err
 	}

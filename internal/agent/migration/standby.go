@@ -1,0 +1,60 @@
+package migration
+
+import (
+	"time"
+
+	"drainless/internal/handoff"
+)
+
+const (
+	// minCommitRepeatDelay leaves the loss probes time to repair a single loss.
+	minCommitRepeatDelay     = 25 * time.Millisecond
+	commitRepeatRoundTrips   = 3
+	standbyKeepaliveInterval = idleTimeout / 3
+)
+
+// sendCommit repeats commit on the standby connection if its answer is late. A loss before Commit costs only a
+// rollback, but once TCP has lost a retransmission too, it sends nothing for 200 ms. See journal/decisions/lost-packets.md.
+func (s *stream) sendCommit(commit *handoff.Message) {
+	s.isCommitUnanswered.Store(true)
+	if s.sendMessage(commit) != nil {
+		return // The stream is closed, and the Machine retries.
+	}
+	time.AfterFunc(max(minCommitRepeatDelay, commitRepeatRoundTrips*time.Duration(s.roundTrip.Load())), func() {
+		if s.isCommitUnanswered.Load() {
+			s.commitRepetitions <- commit
+		}
+	})
+}
+
+// keepStandby holds a second connection to destination until s is closed. Without one, the Machine's own repetition remains.
+func (s *stream) keepStandby(destination *handoff.Peer) {
+	standby, err := s.endpoint.dialStream(s.openCtx, destination, peerTimeout)
+	if err == nil {
+		s.serveStandby(standby)
+	}
+}
+
+func (s *stream) serveStandby(standby *stream) {
+	defer standby.close()
+	for err := error(nil); err == nil; {
+		select {
+		case <-s.openCtx.Done():
+			return
+		case commit := <-s.commitRepetitions:
+			s.endpoint.waitForPhase(commit.AttemptId, PhaseReplay)
+			_ = standby.exchangeMessage(commit)
+			return
+		case <-time.After(standbyKeepaliveInterval):
+			err = standby.writeFrame(frameSync, true)
+		}
+	}
+}
+
+// exchangeMessage sends message and processes its answers, on a stream without an attempt of its own.
+func (s *stream) exchangeMessage(message *handoff.Message) error {
+	if err := s.sendMessage(message); err != nil {
+		return err
+	}
+	return s.readFrames(answerTimeout)
+}

@@ -1,0 +1,54 @@
+package priority
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplayWaitsForAnnouncedPausesForABoundedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pauses Pauses
+		measureReplayDelay := func() time.Duration {
+			startTime, started := time.Now(), make(chan struct{})
+			pauses.ScheduleReplay(func() { close(started) })
+			<-started
+			return time.Since(startTime)
+		}
+		pauses.AnnouncePause(time.Second)
+		require.Equal(t, maxReplayDeferral, measureReplayDelay())
+		time.Sleep(time.Second + maxDeferral - maxReplayDeferral - time.Millisecond)
+		require.Equal(t, time.Millisecond, measureReplayDelay(), "the announcement has expired")
+		require.Zero(t, measureReplayDelay())
+	})
+}
+
+func TestTeardownsAreDeferredOnlyAfterAStorm(t *testing.T) {
+	for pauseCount, expectedDelays := range map[int][]time.Duration{
+		minStormPauseCount - 1: {0, 0},
+		minStormPauseCount:     {stormTeardownDelay, stormTeardownDelay + (minStormPauseCount-1)*teardownInterval},
+		100:                    {stormTeardownDelay, maxTeardownDelay},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var pauses Pauses
+			endTime, results := time.Now().Add(time.Millisecond), make(chan time.Duration)
+			for range pauseCount {
+				time.AfterFunc(time.Millisecond, pauses.BeginPause())
+			}
+			for range pauseCount {
+				go func() {
+					pauses.WaitForTeardownTurn()
+					results <- time.Since(endTime)
+				}()
+			}
+			var delays []time.Duration
+			for range pauseCount {
+				delays = append(delays, <-results)
+			}
+			require.Equal(t, expectedDelays, []time.Duration{slices.Min(delays), slices.Max(delays)}, "%d pauses", pauseCount)
+		})
+	}
+}
