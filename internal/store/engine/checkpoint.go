@@ -6,11 +6,18 @@ import (
 	"drainless/internal/platform/testhook"
 )
 
-// checkpointInterval is the length of the log between the starts of two
-// checkpoints, as a multiple of the size of one. It trades write amplification
-// against restart time and against dead space, since compaction leaves the files
-// after the start alone.
-const checkpointInterval = 16
+// The length of the log between the starts of two checkpoints is checkpointInterval times the
+// size of one, and at most largeCheckpointInterval times that plus checkpointIntervalBytes.
+// It trades write amplification against restart time and against dead space, since
+// compaction leaves the files after the start alone.
+const (
+	checkpointInterval      = 16
+	largeCheckpointInterval = 3
+	checkpointIntervalBytes = 192 << 20
+	// checkpointGraceBytes is how much more than the size of its images the log may grow by other
+	// records, before a running checkpoint takes precedence over the rest of maintenance.
+	checkpointGraceBytes = 128 << 20
+)
 
 // checkpointProgress is the state of a checkpoint: a series of image records
 // that are interleaved with ordinary mutations. An image replaces the state of
@@ -26,7 +33,8 @@ type checkpointProgress struct {
 	hasSegmentImage bool
 	nextChunk       uint64
 	// endCommit has the latest image.
-	endCommit uint64
+	endCommit  uint64
+	imageBytes int
 
 	// startPageCount and startPosition are the log's counters at the latest start.
 	startPageCount uint64
@@ -48,8 +56,18 @@ func (e *Engine) isCheckpointDue() bool {
 	if e.appliedPosition == e.checkpoint.startPosition {
 		return false
 	}
-	intervalPages := max(uint64(e.files.pagesPerFile), uint64(checkpointInterval*e.index.getCheckpointBytes()/pageBytes))
+	sizeBytes := e.index.getCheckpointBytes()
+	intervalBytes := min(checkpointInterval*sizeBytes, largeCheckpointInterval*sizeBytes+checkpointIntervalBytes)
+	intervalPages := max(uint64(e.files.pagesPerFile), uint64(intervalBytes/pageBytes))
 	return e.checkpoint.isRequested || e.log.writtenPageCount-e.checkpoint.startPageCount >= intervalPages
+}
+
+// getCheckpointDelay returns the used fraction of checkpointGraceBytes.
+func (e *Engine) getCheckpointDelay() float64 {
+	if !e.checkpoint.isRunning {
+		return 0
+	}
+	return float64(int(e.log.writtenPageCount-e.checkpoint.startPageCount)*pageBytes-2*e.checkpoint.imageBytes) / checkpointGraceBytes
 }
 
 func (e *Engine) advanceCheckpoint() (bool, error) {
@@ -88,7 +106,7 @@ func (e *Engine) advanceCheckpoint() (bool, error) {
 }
 
 func (e *Engine) startCheckpoint() error {
-	e.record = append(e.record[:0], byte(recordCheckpointStart))
+	e.record = appendBlob(append(e.record[:0], byte(recordCheckpointStart)), e.index.pagedSlots)
 	e.record = appendScrubCursorRecord(e.record, e.index.scrubCursor)
 	if err := e.appendImage(appendNodeRecord(e.record, e.index.incarnation, e.index.bootCount, e.index.nodeMetadata)); err != nil {
 		return err
@@ -144,7 +162,7 @@ func (r *replayedCheckpoint) recordImage(s *segment, nextChunk uint64) {
 		return
 	}
 	r.imaged[s], r.current, r.nextChunk = true, s, nextChunk
-	if offset, _ := s.searchChunks(nextChunk); offset == len(s.chunks) {
+	if s.findNextChunk(nextChunk) == nil {
 		delete(r.incomplete, s)
 	}
 }
@@ -167,7 +185,7 @@ func (e *Engine) resumeCheckpoint() {
 		isRunning: true, start: replayed.start.address, startCommit: replayed.start.commit, startPageCount: replayed.startPageCount,
 	}
 	if s := replayed.current; s != nil {
-		if offset, _ := s.searchChunks(replayed.nextChunk); offset < len(s.chunks) {
+		if s.findNextChunk(replayed.nextChunk) != nil {
 			progress.remaining, progress.hasSegmentImage, progress.nextChunk = []*segment{s}, true, replayed.nextChunk
 		}
 	}
@@ -184,9 +202,9 @@ func (e *Engine) appendImages() error {
 	progress := &e.checkpoint
 	for limit := e.maintenanceBytes + stepBytes; len(progress.remaining) > 0 && e.maintenanceBytes < limit; {
 		s := progress.remaining[0]
-		offset, _ := s.searchChunks(progress.nextChunk)
+		c := s.findNextChunk(progress.nextChunk)
 		switch {
-		case s.isDeleted || progress.hasSegmentImage && offset == len(s.chunks):
+		case s.isDeleted || progress.hasSegmentImage && c == nil:
 			progress.remaining, progress.hasSegmentImage, progress.nextChunk = progress.remaining[1:], false, 0
 			// A deletion replaces the images, so it must be durable too.
 			progress.endCommit = e.log.getLatestCommit()
@@ -196,10 +214,10 @@ func (e *Engine) appendImages() error {
 			}
 			progress.hasSegmentImage = true
 		default:
-			if err := e.appendImage(e.index.appendChunkImage(e.record[:0], s.key, &s.chunks[offset])); err != nil {
+			if err := e.appendImage(appendChunkRecord(e.record[:0], recordChunkImage, s.key, c)); err != nil {
 				return err
 			}
-			progress.nextChunk = uint64(s.chunks[offset].index) + 1
+			progress.nextChunk = c.getEnd()
 		}
 	}
 	return nil
@@ -209,7 +227,7 @@ func (e *Engine) appendImage(records []byte) error {
 	if err := e.reserveSpace(0, len(records), 0); err != nil {
 		return err
 	}
-	e.appendRecords(records)
-	e.maintenanceBytes += len(records)
+	e.appendMaintenanceRecords(records)
+	e.checkpoint.imageBytes += len(records)
 	return nil
 }

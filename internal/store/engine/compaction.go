@@ -8,10 +8,6 @@ import (
 )
 
 const (
-	// Compaction runs while the files in use exceed targetSpacePercent of the live
-	// data. From maxSpacePercent on, writers wait for it.
-	targetSpacePercent = 165
-	maxSpacePercent    = 180
 	// victimSampleCount bounds the candidates that are compared for one victim.
 	victimSampleCount = 2048
 	// stepPageCount bounds the pages that one step reads, and so the time that a
@@ -28,20 +24,65 @@ const (
 	pacedSpanPageCount = 64
 )
 
+// destination is a file that Maintain fills outside the chain of commits.
+type destination struct {
+	// file is nil until a step needs one.
+	file     *logFile
+	nextPage uint32
+}
+
+func (d *destination) countFreePages(t *fileTable) int {
+	if d.file == nil {
+		return 0
+	}
+	return int(t.pagesPerFile - d.nextPage)
+}
+
+// writePages makes data durable from nextPage on. It needs no lock.
+func (d *destination) writePages(data []byte) error {
+	if _, err := d.file.WriteAt(data, int64(d.nextPage)*pageBytes); err != nil {
+		return err
+	}
+	return d.file.Sync()
+}
+
+func (d *destination) takeLocation(t *fileTable) location {
+	l := t.getLocation(d.file, d.nextPage)
+	if d.nextPage++; d.nextPage == t.pagesPerFile {
+		d.file = nil
+	}
+	return l
+}
+
+// ensureDestination takes a file only if minFreeCount are free.
+func (e *Engine) ensureDestination(d *destination, minFreeCount int) error {
+	if d.file != nil {
+		return nil
+	}
+	if err := e.reserveSpace(0, 0, minFreeCount); err != nil {
+		return err
+	}
+	file := e.files.takeFreeFile()
+	file.durablePageCount, file.lastCommit = e.files.pagesPerFile, 0
+	// The first page of a file never has data, which keeps zeroLocation unused.
+	*d = destination{file, 1}
+	return nil
+}
+
 // compactionProgress is the state of moving the live pages of a victim file to a
 // destination file. A destination has only data pages and is no part of the
 // chain of commits. That keeps the copying out of the commits for which writers
 // wait, and keeps long-lived pages apart from new ones.
 type compactionProgress struct {
-	victim   *logFile
-	nextPage uint32
-	// destination is nil until a step needs one.
-	destination     *logFile
-	destinationPage uint32
+	victim      *logFile
+	nextPage    uint32
+	destination destination
 	// pages is the buffer of selectPages.
 	pages []uint32
-	// nextSlot is where the next search for a victim starts.
-	nextSlot int
+	// nextPosition is where in fileTable.tracked the next search for a victim starts.
+	nextPosition int
+	// freedFileCount counts the victims since a file was last removed.
+	freedFileCount int
 }
 
 func (e *Engine) advanceCompaction() (hasProgressed bool, err error) {
@@ -57,60 +98,101 @@ func (e *Engine) advanceCompaction() (hasProgressed bool, err error) {
 	}
 	if progress.victim != nil && progress.victim.livePageCount == 0 {
 		testhook.MarkBranch("engine.retire-file")
-		e.files.retireFile(progress.victim, e.log.getLatestCommit())
-		progress.victim, hasProgressed = nil, true
+		e.retireVictim()
+		hasProgressed = true
 	}
 	if progress.victim == nil {
-		if progress.destination != nil && progress.destination.livePageCount == 0 {
-			progress.destination = nil // It is a candidate now.
+		for _, d := range [...]*destination{&progress.destination, &e.merge.destination} {
+			if d.file != nil && d.file.livePageCount == 0 {
+				d.file = nil // It is a candidate now.
+			}
 		}
 		progress.victim, progress.nextPage = e.selectVictim(), 0
-		hasProgressed = hasProgressed || progress.victim != nil
+		hasProgressed = hasProgressed || progress.victim != nil || e.scan.isRunning && !e.scan.isBlocked
 	}
 	return hasProgressed, nil
 }
 
-// selectVictim returns the file with the fewest live pages, or nil if compaction
-// is not needed or would gain too little.
-func (e *Engine) selectVictim() *logFile {
+func (e *Engine) retireVictim() {
+	victim := e.compaction.victim
+	// Without the record, a restart only takes the file for one in use.
+	if e.index.pagedSlots.hasSlot(victim.slot) {
+		if e.index.pagedSlots.setSlot(victim.slot, false); e.reserveSpace(0, pagedSlotRecordBytes, 0) == nil {
+			e.appendMaintenanceRecords(appendPagedSlotRecord(e.record[:0], victim.slot, false))
+			e.checkpoint.startPosition = 0 // These commits add up, even without a mutation.
+		}
+	}
+	e.files.retireFile(victim, e.log.getLatestCommit())
+	e.compaction.victim = nil
+	e.compaction.freedFileCount++
+}
+
+// getMinGain returns the fewest dead pages for which a file is compacted.
+func (e *Engine) getMinGain(isShortOfSpace bool) int {
+	pagesPerFile := int(e.files.pagesPerFile)
+	// Logging the moves of a file costs a few pages.
+	minGain := 4 + pagesPerFile/32
+	if isShortOfSpace {
+		return minGain
+	}
+	// A file with much less garbage than the average is left to gather more.
+	target, _ := e.getFileCountLimits()
+	return max(minGain, min(pagesPerFile/4, pagesPerFile*2/3*(target-e.getLiveFileCount(100))/max(target, 1)))
+}
+
+func (e *Engine) canCompact(file *logFile) bool {
+	return file.isInUse && !file.isUnreadable && file.lastCommit != e.log.commit && file != e.compaction.destination.file && file != e.merge.destination.file
+}
+
+// selectVictim returns the tracked file with the fewest live pages, or nil if
+// compaction is not needed or would gain too little.
+func (e *Engine) selectVictim() (victim *logFile) {
+	// Index pages and sequential data empty whole files, which cost nothing to reuse.
+	for len(e.files.emptied) > 0 {
+		if file := popFront(&e.files.emptied); file.livePageCount == 0 && e.canCompact(file) && e.hasAllOwners(file) && !e.isInTail(file) {
+			return file
+		}
+	}
 	isShortOfSpace := e.isShortOfSpace()
-	if !isShortOfSpace && e.files.inUseCount <= e.getTargetFileCount() {
+	if target, _ := e.getFileCountLimits(); !isShortOfSpace && e.files.inUseCount <= target {
 		return nil
 	}
-	pagesPerFile := int(e.files.pagesPerFile)
-	minGain := pagesPerFile / 4
-	if isShortOfSpace {
-		// Logging the moves of a file costs a few pages.
-		minGain = 4 + pagesPerFile/32
-	}
+	pagesPerFile, minGain := int(e.files.pagesPerFile), e.getMinGain(isShortOfSpace)
 	maxLiveCount := pagesPerFile - minGain
 	if e.files.isFull && e.checkpoint.isRunning && len(e.files.free) <= e.getMetadataReserve() {
-		maxLiveCount = 0 // The checkpoint needs the remaining files.
+		// The checkpoint needs the remaining files. After a lost commit it may need more, since the files
+		// that the commit freed are in use again. A victim that fits in the destination takes no free file.
+		if e.superblock.hasLostCommits {
+			maxLiveCount = min(maxLiveCount, e.compaction.destination.countFreePages(&e.files))
+		} else {
+			maxLiveCount = 0
+		}
 	}
-	var victim *logFile
 	candidateCount, tailDeadPageCount := 0, 0
-	for range e.files.slots {
-		e.compaction.nextSlot = (e.compaction.nextSlot + 1) % len(e.files.slots)
-		switch file := e.files.slots[e.compaction.nextSlot]; {
-		case file == nil || !file.isInUse || file.isUnreadable || file.lastCommit == e.log.commit || file == e.compaction.destination:
-		case e.isInTail(file):
-			tailDeadPageCount += max(0, pagesPerFile-file.livePageCount-minGain+1)
+	for i := 0; i < min(len(e.files.tracked), scanStepSlotCount) && candidateCount < victimSampleCount; i++ {
+		e.compaction.nextPosition = (e.compaction.nextPosition + 1) % len(e.files.tracked)
+		switch file := e.files.tracked[e.compaction.nextPosition]; {
+		case !e.canCompact(file) || !e.hasAllOwners(file) || e.isInTail(file):
 		case file.livePageCount == 0:
 			return file
 		case file.livePageCount <= maxLiveCount:
-			if victim == nil || file.livePageCount < victim.livePageCount {
+			if candidateCount++; victim == nil || file.livePageCount < victim.livePageCount {
 				victim = file
-			}
-			if candidateCount++; candidateCount == victimSampleCount {
-				return victim
 			}
 		}
 	}
-	// A new checkpoint releases the tail, but takes as much space as the last one.
-	if victim == nil && isShortOfSpace && !e.checkpoint.isRunning && tailDeadPageCount > e.index.getCheckpointBytes()/pageBytes {
-		e.checkpoint.isRequested = true
+	e.planScan(maxLiveCount, victim != nil)
+	if victim != nil || !isShortOfSpace || e.checkpoint.isRunning || e.scan.isRunning {
+		return victim
 	}
-	return victim
+	for _, file := range e.files.slots {
+		if file != nil && e.isInTail(file) && e.canCompact(file) {
+			tailDeadPageCount += max(0, pagesPerFile-file.livePageCount-minGain+1)
+		}
+	}
+	// A new checkpoint releases the tail, but takes as much space as the last one.
+	e.checkpoint.isRequested = e.checkpoint.isRequested || tailDeadPageCount > e.index.getCheckpointBytes()/pageBytes
+	return nil
 }
 
 // stepLimits are the page counts that bound one step of compaction.
@@ -134,22 +216,16 @@ func (e *Engine) getStepLimits() stepLimits {
 // page still fails its checksum in the new location.
 func (e *Engine) movePages() error {
 	progress := &e.compaction
-	if err := e.ensureDestination(); err != nil {
+	if err := e.ensureDestination(&progress.destination, 1); err != nil {
 		return err
 	}
-	victim, destination := progress.victim, progress.destination
-	limits := e.getStepLimits()
-	pages := progress.selectPages(int(e.files.pagesPerFile-progress.destinationPage), limits)
-	if len(pages) == 0 {
-		return nil // The remaining pages belong to detached chunks.
-	}
+	victim, limits := progress.victim, e.getStepLimits()
+	pages := progress.selectPages(progress.destination.countFreePages(&e.files), limits)
 	var readError, writeError error
 	e.runUnlocked(func() {
 		var data *buffer.Buffer
 		if data, readError = gatherPages(victim, pages, limits); readError == nil {
-			if _, writeError = destination.WriteAt(data.Bytes, int64(progress.destinationPage)*pageBytes); writeError == nil {
-				writeError = destination.Sync()
-			}
+			writeError = progress.destination.writePages(data.Bytes)
 		}
 		data.Release()
 	})
@@ -158,7 +234,7 @@ func (e *Engine) movePages() error {
 		return fmt.Errorf("compact %s: %w", formatFileName(victim.slot), readError)
 	}
 	if writeError != nil {
-		e.failure = fmt.Errorf("compact into %s: %w", formatFileName(destination.slot), writeError)
+		e.failure = fmt.Errorf("compact into %s: %w", formatFileName(progress.destination.file.slot), writeError)
 		return e.failure
 	}
 
@@ -168,71 +244,54 @@ func (e *Engine) movePages() error {
 	records := e.record[:0]
 	e.index.prefetchMoves(victim, pages)
 	for _, page := range pages {
-		records = e.relocatePage(records, page)
+		records = e.relocatePage(records, page, progress.destination.takeLocation(&e.files))
 		progress.nextPage = page + 1
-		progress.destinationPage++
 	}
-	e.appendRecords(records)
-	e.maintenanceBytes += len(records)
+	e.appendMaintenanceRecords(records)
 	e.movedPageCount += uint64(len(pages))
-	if progress.destinationPage == e.files.pagesPerFile {
-		progress.destination = nil
-	}
 	return nil
 }
 
-// relocatePage points the entries of a page of the victim at the destination's next
-// page, and appends the record of that. They may have died during the copy.
-func (e *Engine) relocatePage(records []byte, page uint32) []byte {
-	progress := &e.compaction
-	owner := progress.victim.owners[page]
+// relocatePage points the versions in a page of the victim at its copy, and appends
+// the record of that. They may have been dropped.
+func (e *Engine) relocatePage(records []byte, page uint32, to location) []byte {
+	victim := e.compaction.victim
+	owner, from := victim.owners[page], e.files.getLocation(victim, page)
 	if owner == 0 {
 		return records
 	}
+	e.files.releasePage(from, owner)
 	s, block := e.index.resolveOwner(owner)
-	from, to := e.files.getLocation(progress.victim, page), e.files.getLocation(progress.destination, progress.destinationPage)
-	if s.isDeleted {
+	previousBytes := len(records)
+	if e.index.moveEntries(s, block, from, to) {
+		records = appendMoveRecord(records, s.key, block, from, to)
+	} else if e.index.movePaged(s, block, to) {
+		// A merge releases the pages of dropped versions first, so this one is the paged version.
+		records = appendPagedMoveRecord(records, s.key, block, to)
+	} else {
 		return records
 	}
-	entryCount := e.index.moveEntries(s, block, from, to)
-	if entryCount == 0 {
-		return records
+	if e.files.claimLocation(to, owner); s.isDeleted {
+		return records[:previousBytes]
 	}
-	e.files.claimPage(progress.destination, progress.destinationPage, owner)
-	for range entryCount - 1 {
-		e.files.sharePage(to)
-	}
-	return appendMoveRecord(records, s.key, block, from, to)
-}
-
-func (e *Engine) ensureDestination() error {
-	if e.compaction.destination != nil {
-		return nil
-	}
-	if err := e.reserveSpace(0, 0, 1); err != nil {
-		return err
-	}
-	file := e.files.takeFreeFile()
-	file.durablePageCount, file.lastCommit = e.files.pagesPerFile, 0
-	// The first page of a file never has data, which keeps zeroLocation unused.
-	e.compaction.destination, e.compaction.destinationPage = file, 1
-	return nil
+	return records
 }
 
 // resumeDestination continues, after a restart, in the file that ends in the most
 // dead pages. Otherwise each crash would use up a file of a full disk's reserve.
 func (e *Engine) resumeDestination() {
-	e.compaction.destinationPage = e.files.pagesPerFile
+	d := &e.compaction.destination
+	d.nextPage = e.files.pagesPerFile
 	for _, file := range e.files.slots {
-		if file == nil || !file.isInUse || e.isInTail(file) {
+		if file == nil || !file.isTracked() || e.isInTail(file) {
 			continue
 		}
 		endPage := e.files.pagesPerFile
-		for endPage > 1 && file.owners[endPage-1] == 0 {
+		for endPage > 1 && file.getOwner(endPage-1) == 0 {
 			endPage--
 		}
-		if endPage < e.compaction.destinationPage {
-			e.compaction.destination, e.compaction.destinationPage = file, endPage
+		if endPage < d.nextPage {
+			*d = destination{file, endPage}
 		}
 	}
 }

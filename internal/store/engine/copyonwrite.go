@@ -194,7 +194,7 @@ func (t *fileTable) reallocateFile(name string, file *File) (isCopyOnWrite bool,
 // removeCopyOnWriteFile deletes one retired file that must not be reused, and reports whether there was one.
 func (e *Engine) removeCopyOnWriteFile() (bool, error) {
 	t := &e.files
-	index := slices.IndexFunc(t.retired, func(file *logFile) bool { return file.isCopyOnWrite && file.isReleased(e.log.durableCommit) })
+	index := slices.IndexFunc(t.retired, func(file *logFile) bool { return file.isCopyOnWrite && t.isReleased(file, e.log.durableCommit) })
 	if index < 0 {
 		return false, nil
 	}

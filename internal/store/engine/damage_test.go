@@ -71,37 +71,53 @@ func TestOneDamagedMetadataPageLosesNothing(t *testing.T) {
 func TestAnyDamageIsAdmittedAndYieldsNoWrongData(t *testing.T) {
 	lossCount := 0
 	for seed := range *seedCount {
-		r := runWithoutFaults(t, seed)
-		for range 10 {
-			damaged := r.system.Clone()
-			for range 1 + r.random.IntN(2) {
-				damaged.CorruptMetadata(r.random, 2+r.random.IntN(20))
-			}
-			if r.random.IntN(4) == 0 {
-				require.NoError(t, damaged.Remove(damaged.files[r.random.IntN(len(damaged.files))].name))
-			}
-			// A boot that crashes must not hide the loss from the next one.
-			damaged.FailAfter(r.random.IntN(16))
-			_, _ = Open(damaged, Options{Random: r.random.Uint64})
-			damaged.Crash(r.random)
-			e, err := Open(damaged, Options{Random: r.random.Uint64})
-			require.NoError(t, err, "seed %d", seed)
-			hasLoss := e.GetNodeState().Incarnation != r.engine.GetNodeState().Incarnation
-			lossCount += int(encodeBool(hasLoss))
-			runUntilIdle(t, e)
-			requireAccounting(t, e)
-			e = reopenWithoutLoss(t, damaged)
-			for key, s := range r.model {
-				for _, block := range r.blocks {
-					blocks, data := make([]Block, 1), make([]byte, pageBytes)
-					e.Read(key, block, blocks, data)
-					require.True(t, blocks[0].State != BlockData || slices.Equal(data, newBlockData(key, block, blocks[0].Version)), "seed %d", seed)
-					require.True(t, hasLoss || blocks[0].Version == findHighest(block, s.settled, s.unsettled).version, "seed %d", seed)
-				}
+		lossCount += checkRandomDamage(t, seed)
+	}
+	require.Positive(t, lossCount)
+}
+
+// With these seeds, a lost commit leaves a full disk with fewer free files than a checkpoint needs.
+func TestFullLogCompactsForCheckpointAfterLostCommit(t *testing.T) {
+	for seed, cacheBytes := range map[uint64]int64{877: 0, 296: eagerCacheBytes} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			setIndexCacheBytes(t, cacheBytes)
+			require.Positive(t, checkRandomDamage(t, seed))
+		})
+	}
+}
+
+// checkRandomDamage damages 10 clones of the log of seed, and returns how many took a new incarnation.
+func checkRandomDamage(t *testing.T, seed uint64) (lossCount int) {
+	r := runWithoutFaults(t, seed)
+	for range 10 {
+		damaged := r.system.Clone()
+		for range 1 + r.random.IntN(2) {
+			damaged.CorruptMetadata(r.random, 2+r.random.IntN(20))
+		}
+		if r.random.IntN(4) == 0 {
+			require.NoError(t, damaged.Remove(damaged.files[r.random.IntN(len(damaged.files))].name))
+		}
+		// A boot that crashes must not hide the loss from the next one.
+		damaged.FailAfter(r.random.IntN(16))
+		_, _ = Open(damaged, Options{Random: r.random.Uint64})
+		damaged.Crash(r.random)
+		e, err := Open(damaged, Options{Random: r.random.Uint64})
+		require.NoError(t, err, "seed %d", seed)
+		hasLoss := e.GetNodeState().Incarnation != r.engine.GetNodeState().Incarnation
+		lossCount += int(encodeBool(hasLoss))
+		runUntilIdle(t, e)
+		requireAccounting(t, e)
+		e = reopenWithoutLoss(t, damaged)
+		for key, s := range r.model {
+			for _, block := range r.blocks {
+				blocks, data := make([]Block, 1), make([]byte, pageBytes)
+				e.Read(key, block, blocks, data)
+				require.True(t, blocks[0].State != BlockData || slices.Equal(data, newBlockData(key, block, blocks[0].Version)), "seed %d", seed)
+				require.True(t, hasLoss || blocks[0].Version == findHighest(block, s.settled, s.unsettled).version, "seed %d", seed)
 			}
 		}
 	}
-	require.Positive(t, lossCount)
+	return lossCount
 }
 
 // commitAndLocate commits, and returns a function that zeroes that commit. It must be in one file.

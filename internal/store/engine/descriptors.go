@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// descriptorCache bounds the open descriptors of a directory, which has 131,072
-// files per TiB. It closes the one that was opened first: opening a file again
+// descriptorCache bounds the open descriptors of a directory, which may have millions
+// of files. It closes the one that was opened first: opening a file again
 // costs a few percent of one read from a disk.
 type descriptorCache struct {
 	maxCount int

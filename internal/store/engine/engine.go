@@ -2,11 +2,11 @@
 // block map per segment. Each block has one settled version and any number of
 // unsettled ones.
 //
-// A mutation changes the in-memory index at once and joins the open commit of a
-// log. Commit writes that commit and syncs it. Maintain appends checkpoints of
-// the index to the same log, and moves live pages out of mostly dead files so
-// that they can be reused. The engine has no goroutine and no clock, and is
-// deterministic; its owner decides when Commit and Maintain run.
+// A mutation changes the index in memory at once and joins the open commit of a
+// log. Commit writes that commit and syncs it. Maintain merges settled entries into
+// index pages on the disk, appends checkpoints of the rest to the log, and moves live
+// pages out of mostly dead files so that they can be reused. An open engine has no
+// goroutine and no clock, and is deterministic; its owner decides when Commit and Maintain run.
 //
 // All methods are safe for concurrent use, and none holds the index's lock
 // during I/O unless Maintain has fallen behind with creating files.
@@ -27,8 +27,12 @@ import (
 const (
 	// MinFileBytes suits the simulation.
 	MinFileBytes = 16 * pageBytes
-	// DefaultFileBytes keeps an empty node small.
-	DefaultFileBytes = 8 << 20
+	// The default file size is the power of two in this range that divides the free space into
+	// about defaultFileCount files.
+	minDefaultFileBytes, maxDefaultFileBytes = 8 << 20, 256 << 20
+	defaultFileCount                         = 1 << 15
+	// DefaultIndexCacheBytes buffers the entries of 8 GiB of data, and caches the pages of about 16 GiB.
+	DefaultIndexCacheBytes = 128 << 20
 	// MaxFileBytes bounds Options.FileBytes.
 	MaxFileBytes = 1 << 30
 )
@@ -37,9 +41,16 @@ var errClosed = errors.New("engine is closed")
 
 // Options configures Open.
 type Options struct {
-	// FileBytes is the size of the files of a new log. Zero selects
-	// DefaultFileBytes. An existing log keeps its size.
+	// FileBytes is the size of the files of a new log. Zero selects one that
+	// suits the file system. An existing log keeps its size.
 	FileBytes int64
+	// IndexCacheBytes is the memory for the index beyond what grows with the data. Half
+	// buffers entries, and half caches pages. Zero selects DefaultIndexCacheBytes.
+	IndexCacheBytes int64
+	// ReadQueue, if it is not nil, lets Open, Maintain and the scrub read many pages at once.
+	ReadQueue *ReadQueue
+	// ReplayWorkerCount is the number of goroutines among which Open divides the segments. Below 2 it starts none.
+	ReplayWorkerCount int
 	// Random supplies the incarnation and the secret id of a new log, and the
 	// incarnation of one that has lost commits.
 	Random func() uint64
@@ -61,9 +72,11 @@ type Engine struct {
 	superblockMutex  sync.Mutex
 	mutex            spinningMutex
 
-	index index
-	files fileTable
-	log   logWriter
+	options Options
+	index   index
+	cache   pageCache
+	files   fileTable
+	log     logWriter
 	// record is the buffer in which the next records are encoded.
 	record          []byte
 	appliedPosition Position
@@ -75,6 +88,10 @@ type Engine struct {
 	scrub           scrubProgress
 	// failure is set for good once the log on the disk may differ from the index.
 	failure error
+
+	// replay is nil except while Open divides the segments among goroutines.
+	replay     *parallelReplay
+	unreadable unreadableSets
 
 	space space
 	maintenance
@@ -98,6 +115,8 @@ type Statistics struct {
 	CheckpointCount          uint64
 	// IndexBytes is the memory of the structures that grow with the data.
 	IndexBytes uint64
+	// IndexReadBytes and IndexWrittenBytes count the transfers of index pages since Open.
+	IndexReadBytes, IndexWrittenBytes uint64
 }
 
 // GetStatistics returns the current statistics.
@@ -111,13 +130,14 @@ func (e *Engine) GetStatistics() Statistics {
 		CapacityBytes:        e.space.capacityBytes,
 		RefusedWriteCount:    e.space.refusedWriteCount,
 		RefusedRepairCount:   e.space.refusedRepairCount,
-		LiveBytes:            uint64(e.files.livePageCount) * pageBytes,
+		LiveBytes:            uint64(e.index.livePageCount) * pageBytes,
 		FileBytes:            uint64(fileCount) * uint64(e.files.getFileBytes()),
-		WrittenBytes:         (e.log.writtenPageCount + e.movedPageCount) * pageBytes,
+		WrittenBytes:         (e.log.writtenPageCount + e.movedPageCount + e.indexWriteCount) * pageBytes,
 		MovedBytes:           e.movedPageCount * pageBytes,
 		CheckpointCount:      e.checkpointCount,
-		IndexBytes: uint64(len(e.index.leaves.slabs))*slabLength*uint64(unsafe.Sizeof(leaf{})) +
-			uint64(fileCount)*uint64(e.files.pagesPerFile)*uint64(unsafe.Sizeof(pageOwner(0))),
+		IndexReadBytes:       e.indexReadCount * pageBytes,
+		IndexWrittenBytes:    e.indexWriteCount * pageBytes,
+		IndexBytes:           uint64(e.index.memoryBytes + len(e.cache.pages)*pageBytes + e.files.ownerListCount*int(e.files.pagesPerFile)*int(unsafe.Sizeof(pageOwner(0)))),
 	}
 }
 
@@ -260,14 +280,22 @@ func validateMetadata(metadata []byte) error {
 
 // Settle raises the segment's durable watermark and folds the unsettled versions
 // at or below it: the highest version of a block wins, and the data of the
-// others is freed. A watermark that is not higher logs nothing.
+// others is freed. A watermark that is not higher logs nothing. A large backlog takes
+// several mutations, so a crash or an error may leave a lower watermark of the same epoch.
 func (e *Engine) Settle(key SegmentKey, watermark vdisk.Version) (Position, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if s := e.getSegment(key); !s.watermark.Less(watermark) {
-		return max(s.lastPosition, e.deletePosition), e.failure
+	for ; ; e.mutex.yield() {
+		s := e.getSegment(key)
+		if !s.watermark.Less(watermark) {
+			return max(s.lastPosition, e.deletePosition), e.failure
+		}
+		next := e.index.selectNextWatermark(s, watermark)
+		position, err := e.mutateSegment(key, appendVersion(appendPrefix(e.record[:0], recordSettle, key), next), e.getMetadataReserve(), false)
+		if err != nil || next == watermark {
+			return position, err
+		}
 	}
-	return e.mutateSegment(key, appendVersion(appendPrefix(e.record[:0], recordSettle, key), watermark), e.getMetadataReserve(), false)
 }
 
 // Void drops the unsettled versions v with low < v < high. It does not refuse
@@ -315,7 +343,7 @@ func (e *Engine) mutate(record []byte, keptFileCount int) (Position, error) {
 	if err := e.reserveSpace(0, len(record), keptFileCount); err != nil {
 		return 0, err
 	}
-	if err := e.index.applyRecords(record); err != nil {
+	if err := e.index.applyRecords(record, FormatVersion); err != nil {
 		panic(err) // The caller has validated the fields.
 	}
 	e.appendRecords(record)

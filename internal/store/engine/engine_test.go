@@ -154,7 +154,7 @@ func TestZeroRangeCostsNothingPerBlock(t *testing.T) {
 	require.NoError(t, e.Close())
 	e = openEngine(t, system, 0)
 	requireBlock(t, e, testKey, ViewHighest, blockVersion{12345, newVersion(1, 2), true})
-	require.Equal(t, []Extent{{newVersion(1, 2), ChunkBlocks, ChunkBlocks, true}}, e.ListSettled(testKey, 1))
+	require.Equal(t, []Extent{{newVersion(1, 2), ChunkBlocks, ChunkBlocks, true}}, listSettled(t, e, testKey, 1))
 }
 
 func TestDigestDependsOnlyOnSettledVersions(t *testing.T) {
@@ -171,7 +171,7 @@ func TestDigestDependsOnlyOnSettledVersions(t *testing.T) {
 	writeBlock(t, pieces, 10, 4)
 	require.Len(t, whole.ListDigests(testKey, 0, 10), 1)
 	require.Equal(t, whole.ListDigests(testKey, 0, 10), pieces.ListDigests(testKey, 0, 10))
-	require.Equal(t, whole.ListSettled(testKey, 0), pieces.ListSettled(testKey, 0))
+	require.Equal(t, listSettled(t, whole, testKey, 0), listSettled(t, pieces, testKey, 0))
 	settleSequence(t, pieces, 4)
 	require.NotEqual(t, whole.ListDigests(testKey, 0, 10), pieces.ListDigests(testKey, 0, 10))
 }

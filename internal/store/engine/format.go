@@ -3,7 +3,6 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
@@ -15,8 +14,10 @@ import (
 // The layout of the files is described in docs/internals/engine.md. All integers are
 // little-endian.
 const (
-	// FormatVersion is the version of the log files. From version 4 on, the versions of a block may share a page.
-	FormatVersion = 4
+	// FormatVersion is the version of the log files.
+	FormatVersion = 5
+	// firstPagedFormatVersion has index pages, and locations of more than 32 bits.
+	firstPagedFormatVersion = 5
 	// minFormatVersion is read too. Its batches lack batchFlagFirst and batchFlagMetadataParity.
 	minFormatVersion = 2
 	pageBytes        = vdisk.BlockBytes
@@ -61,13 +62,16 @@ func getPage(data []byte, page int) []byte { return data[page*pageBytes : (page+
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 // location is the page of a block's data: slot*pagesPerFile + page.
-type location uint32
+type location uint64
+
+// locationBits is the size of a stored location.
+const locationBits = 48
 
 // zeroLocation marks a block of a zero range. The first page of a file never has data.
 const zeroLocation location = 0
 
 // lostLocation marks a version whose data no replica has. No slot is that high.
-const lostLocation location = math.MaxUint32
+const lostLocation location = 1<<locationBits - 1
 
 func (l location) hasPage() bool { return l != zeroLocation && l != lostLocation }
 
@@ -147,6 +151,8 @@ type batchHeader struct {
 	// isFirst and isLast refer to the batches of the commit.
 	isFirst, isLast bool
 	parity          parityKind
+	// formatVersion is set by decodeBatchHeader.
+	formatVersion uint32
 	// checksum is set by encode and by decodeBatchHeader.
 	checksum uint64
 }
@@ -179,14 +185,14 @@ func decodeBatchHeader(page []byte, logID uint64) (h batchHeader, isValid bool) 
 	}
 	h.commit, h.position, h.previousChecksum = d.readUint64(), d.readUint64(), d.readUint64()
 	h.dataDigest, h.recordsChecksum = d.readUint64(), d.readUint64()
-	version := d.readUint32()
+	h.formatVersion = d.readUint32()
 	h.next = address{d.readUint32(), d.readUint32()}
 	h.dataPageCount, h.recordBytes = d.readUint32(), d.readUint32()
 	flags := d.readUint32()
 	h.isFirst, h.isLast = flags&batchFlagFirst != 0, flags&batchFlagLast != 0
 	h.parity = parityKind(flags) & (parityFull | parityMetadata)
 	h.checksum = d.readUint64()
-	return h, isVersionSupported(version)
+	return h, isVersionSupported(h.formatVersion)
 }
 
 func appendUint32s(encoded []byte, values ...uint32) []byte {
@@ -214,6 +220,8 @@ func encodeBool(value bool) byte {
 type decoder struct {
 	remaining   []byte
 	isTruncated bool
+	// formatVersion is that of the records.
+	formatVersion uint32
 }
 
 var zeroInteger [8]byte

@@ -56,7 +56,7 @@ func TestFullLogStartsWithoutSuperblock(t *testing.T) {
 			system.Crash(nil)
 			e := reopenWithoutLoss(t, system)
 			require.Equal(t, intact.ListSegments(), e.ListSegments())
-			require.Equal(t, intact.ListSettled(testKey, 0), e.ListSettled(testKey, 0))
+			require.Equal(t, listSettled(t, intact, testKey, 0), listSettled(t, e, testKey, 0))
 			requireData(t, e, 0, 1)
 		}
 	}
@@ -64,7 +64,7 @@ func TestFullLogStartsWithoutSuperblock(t *testing.T) {
 
 func TestFullLogCompletesCheckpointAfterLostCommit(t *testing.T) {
 	var violation error
-	for _, seed := range []uint64{17, 21, 11} {
+	for _, seed := range []uint64{17, 21, 11, 45, 66} {
 		random := rand.New(rand.NewPCG(seed, 1))
 		for system := range iterateFullLogs(t, seed) {
 			system.CorruptMetadata(random, 2+random.IntN(20))

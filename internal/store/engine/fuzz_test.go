@@ -28,7 +28,7 @@ func FuzzRecords(f *testing.F) {
 	s := seed.index.segments[testKey]
 	f.Add(seed.log.open[0].records)
 	f.Add(seed.index.appendSegmentImage(nil, s))
-	f.Add(seed.index.appendChunkImage(nil, testKey, &s.chunks[0]))
+	f.Add(appendChunkRecord(nil, recordChunkImage, testKey, s.findChunk(0)))
 	f.Add(appendMoveRecord(nil, testKey, 0, 2, 9))
 	f.Add(appendNodeRecord(appendPrefix(nil, recordDelete, testKey), 1, 2, []byte("peers")))
 	f.Fuzz(func(t *testing.T, records []byte) {
@@ -37,7 +37,7 @@ func FuzzRecords(f *testing.F) {
 		require.NoError(t, e.reserveSpace(0, len(records), 0))
 		e.log.appendRecords(records)
 		commitLog(t, e)
-		e, err := Open(system, Options{Random: func() uint64 { return 1 }})
+		e, err := Open(system, Options{Random: func() uint64 { return 1 }, ReplayWorkerCount: len(records) % 4})
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorruptLog)
 			return

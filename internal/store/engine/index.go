@@ -3,7 +3,6 @@ package engine
 import (
 	"iter"
 	"maps"
-	"math"
 	"slices"
 
 	"drainless/internal/platform/testhook"
@@ -16,8 +15,12 @@ const maxSegmentCount = 1<<64/MaxBlockCount - 1
 // entry is one stored version of one block.
 type entry struct {
 	version  vdisk.Version
-	checksum uint32
 	location location
+	checksum uint32
+	// offset is that of a settled block within its chunk.
+	offset uint16
+	// isReplacement lets a buffered entry win against data of the same version.
+	isReplacement bool
 }
 
 func isZeroVersion(version vdisk.Version) bool { return version == vdisk.Version{} }
@@ -33,9 +36,17 @@ type segment struct {
 	isDeleted bool
 	metadata  []byte
 	watermark vdisk.Version
-	// chunks holds the settled versions, ordered by index.
-	chunks    []chunk
+	// groups holds the settled versions, ordered by index.
+	groups    []chunkGroup
 	unsettled unsettledSet
+	// livePageCount is the number of pages of data.
+	livePageCount int
+	// hasLostVersions is set once a version has been stored without data.
+	hasLostVersions bool
+	// A deletion has cleared the chunks before clearedChunkCount, of which
+	// unresolvedSetCount still have index pages.
+	clearedChunkCount  uint64
+	unresolvedSetCount int
 	// lastPosition is that of the latest mutation, and statePosition that of the
 	// latest one that can change a read without storing a page.
 	lastPosition, statePosition Position
@@ -69,26 +80,59 @@ type index struct {
 	deleted []*segment
 	// detached has the entries that zero ranges have replaced, once droppedBlockCount
 	// shows that enough were dropped at once since releaseDeletedChunks.
-	detached          []chunk
+	detached          []detachedEntries
 	droppedBlockCount int
-	leaves            arena[leaf]
 	nodes             arena[unsettledNode]
-	// imageBytes is the size of a checkpoint, without leaves and nodes.
-	imageBytes int
+
+	// mergeQueue has the chunks that have reached minMergeWeight, and queuedWeight is the sum of
+	// their weights. resolveQueue has those whose set needs resolution, and rewriteQueue those
+	// with a damaged page. A reference whose chunk lacks the matching flag is obsolete.
+	mergeQueue, resolveQueue, rewriteQueue []chunkReference
+	minMergeWeight, queuedWeight           int
+	// pagedSlots has the files that a paged entry may refer to.
+	pagedSlots slotSet
+
+	// extraReferenceCounts has, for each shared page, the number of its versions beyond the first.
+	extraReferenceCounts map[location]int
+
+	// livePageCount counts the pages of data, and indexPageCount the pages of all sets.
+	livePageCount, indexPageCount int
+	// imageBytes bounds the size of a checkpoint without nodes. memoryBytes is that of the chunks.
+	imageBytes, memoryBytes int
 	// files is told of every page that loses its entry. It is nil during replay,
 	// when the index is incomplete.
 	files *fileTable
 }
 
-// getCheckpointBytes returns the size that a checkpoint would have now.
+// getCheckpointBytes returns the most that a checkpoint would take now.
 func (x *index) getCheckpointBytes() int {
-	return nodeRecordBytes + len(x.nodeMetadata) + x.imageBytes +
-		x.leaves.usedCount*leafImageBytes + x.nodes.usedCount*(writeRecordBytes+blockReferenceBytes)
+	return nodeRecordBytes + len(x.nodeMetadata) + len(x.pagedSlots) + x.imageBytes + x.nodes.usedCount*(writeRecordBytes+blockReferenceBytes)
 }
 
-func (x *index) releasePage(location location) {
-	if x.files != nil && location.hasPage() {
-		x.files.releasePage(location)
+func (x *index) addLivePages(s *segment, pageCount int) {
+	s.livePageCount += pageCount
+	x.livePageCount += pageCount
+}
+
+// releasePage frees the data, if any, of a version that is no longer stored.
+func (x *index) releasePage(s *segment, block uint64, l location) {
+	if l.hasPage() && !x.dropExtraReference(l) {
+		x.addLivePages(s, -1)
+		x.releaseFilePage(s, block, l)
+	}
+}
+
+func (x *index) releaseFilePage(s *segment, block uint64, l location) {
+	if x.files != nil && l.hasPage() {
+		x.files.releasePage(l, s.getOwner(block))
+	}
+}
+
+// releaseStalePage frees the page of a version that was dropped earlier. Compaction may have freed
+// it since, and a newer version of the block may be there now. That version cannot be paged yet.
+func (x *index) releaseStalePage(s *segment, block uint64, l location) {
+	if file, _ := x.files.resolveLocation(l); file != nil && (!file.isTracked() || x.findPageEntry(s, block, l) == nil) {
+		x.files.releasePage(l, s.getOwner(block))
 	}
 }
 
@@ -113,6 +157,17 @@ func (x *index) resolveOwner(owner pageOwner) (*segment, uint64) {
 	return x.handles[owner/MaxBlockCount-1], uint64(owner % MaxBlockCount)
 }
 
+// iterateSegments yields the segments in the order of their handles, including deleted ones.
+func (x *index) iterateSegments() iter.Seq[*segment] {
+	return func(yield func(*segment) bool) {
+		for _, s := range x.handles {
+			if s != nil && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
 func (x *index) listKeys() []SegmentKey {
 	return slices.SortedFunc(maps.Keys(x.segments), SegmentKey.Compare)
 }
@@ -122,48 +177,11 @@ func (x *index) setMetadata(s *segment, metadata []byte) {
 	s.metadata = slices.Clone(metadata)
 }
 
-// deleteSegment leaves the chunks to releaseDeletedChunks, except during replay.
-func (x *index) deleteSegment(s *segment) {
-	x.dropUnsettled(s, matchEveryVersion)
-	x.imageBytes -= segmentImageBytes + len(s.metadata)
-	delete(x.segments, s.key)
-	s.isDeleted, x.deleted = true, append(x.deleted, s)
-	if x.files == nil {
-		x.releaseDeletedChunks(math.MaxInt)
-	}
-}
-
-// releaseDeletedChunks frees detached chunks and those of deleted segments, up to
-// about maxBlockCount entries. It reports whether there were any.
-func (x *index) releaseDeletedChunks(maxBlockCount int) bool {
-	x.droppedBlockCount = 0
-	blockCount := 0
-	// These go first, because their pages name handles that a deletion frees.
-	for last := len(x.detached) - 1; last >= 0 && blockCount < maxBlockCount; last-- {
-		blockCount += 1 + x.detached[last].countLeafBlocks()
-		x.resetChunk(&x.detached[last], vdisk.Version{})
-		x.detached = x.detached[:last]
-	}
-	for ; len(x.deleted) > 0 && blockCount < maxBlockCount; blockCount++ {
-		s := x.deleted[0]
-		if last := len(s.chunks) - 1; last >= 0 {
-			blockCount += s.chunks[last].countLeafBlocks()
-			x.resetChunk(&s.chunks[last], vdisk.Version{})
-			x.imageBytes -= chunkImageBytes
-			s.chunks = s.chunks[:last]
-			continue
-		}
-		x.handles[s.handle-1] = nil
-		x.freeHandles = append(x.freeHandles, s.handle)
-		x.deleted[0], x.deleted = nil, x.deleted[1:]
-	}
-	return blockCount > 0
-}
-
 func matchEveryVersion(vdisk.Version) bool { return true }
 
 // putBlock stores one version of a block with data.
 func (x *index) putBlock(s *segment, block uint64, stored entry, isSettled bool) {
+	s.hasLostVersions = s.hasLostVersions || stored.location == lostLocation
 	if !isSettled {
 		x.applyMutations(s, Extent{Version: stored.version, FirstBlock: block, BlockCount: 1})
 	}
@@ -204,10 +222,16 @@ func (x *index) applyMutations(s *segment, arriving Extent) {
 	}
 }
 
-// findPageEntry returns the entry of block whose data is at location, or nil.
+// findPageEntry returns the entry in memory that block has at location, or nil.
 func (x *index) findPageEntry(s *segment, block uint64, location location) *entry {
-	if stored := x.findEntry(s.findChunk(block/ChunkBlocks), block); stored != nil && stored.location == location {
+	c := s.findChunk(block / ChunkBlocks)
+	if stored := c.findEntry(getOffset(block)); stored != nil && stored.location == location {
 		return stored
+	}
+	if set := c.getPageSet(); set != nil && getOffset(block) == 0 {
+		if pageIndex := slices.IndexFunc(set.pages, func(page entry) bool { return page.location == location }); pageIndex >= 0 {
+			return &set.pages[pageIndex]
+		}
 	}
 	for node := range x.iterateVersions(s, block) {
 		if node.location == location {
@@ -215,24 +239,6 @@ func (x *index) findPageEntry(s *segment, block uint64, location location) *entr
 		}
 	}
 	return nil
-}
-
-// iterateEntries yields every stored version of a segment, with its block.
-func (x *index) iterateEntries(s *segment) iter.Seq2[uint64, *entry] {
-	return func(yield func(uint64, *entry) bool) {
-		for i := range s.chunks {
-			for block, stored := range x.iterateChunk(&s.chunks[i]) {
-				if !yield(block, stored) {
-					return
-				}
-			}
-		}
-		for _, reference := range s.unsettled.order {
-			if node := x.nodes.get(reference); !yield(node.block, &node.entry) {
-				return
-			}
-		}
-	}
 }
 
 func (e Extent) getEnd() uint64 { return e.FirstBlock + uint64(e.BlockCount) }

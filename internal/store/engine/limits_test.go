@@ -25,6 +25,10 @@ func newFullLog(t *testing.T) *fullLog {
 	l.blockCount = fillDisk(t, l.Engine, 64)
 	l.sequence = l.blockCount
 	settleSequence(t, l.Engine, l.sequence)
+	// Settling has made the checkpoint smaller, which may leave room for a block.
+	for ; l.tryWrite(l.blockCount, PurposeGuest) == nil; l.blockCount++ {
+		settleSequence(t, l.Engine, l.sequence)
+	}
 	statistics := l.GetStatistics()
 	require.InDelta(t, AllocationLimitPercent, 100*float64(statistics.UsedBytes)/float64(statistics.CapacityBytes), 0.1)
 	return l
@@ -114,24 +118,31 @@ func TestFullLogBootsAndDeletesAfterAnyCrash(t *testing.T) {
 	require.NoError(t, l.tryWrite(0, PurposeRepair))
 }
 
+// writeLeaf adds leafBlocks entries, of which only the first needs a page.
+func writeLeaf(t *testing.T, e *Engine, firstBlock, sequence uint64) {
+	writeBlock(t, e, firstBlock, sequence)
+	_, err := e.Write(testKey, Write{Version: newVersion(1, sequence), FirstBlock: firstBlock + 1, BlockCount: leafBlocks - 1, IsLost: true})
+	require.NoError(t, err)
+}
+
 func TestDeletionFreesBlocksInBoundedSteps(t *testing.T) {
 	const chunkCount = 4 * deletionStepBlockCount / ChunkBlocks
 	system := NewMemoryFileSystem()
 	e := openEngine(t, system, 1<<20)
 	for block := uint64(0); block < chunkCount*ChunkBlocks; block += leafBlocks {
-		writeBlock(t, e, block, block+1)
+		writeLeaf(t, e, block, block+1)
 	}
 	settleSequence(t, e, chunkCount*ChunkBlocks)
-	leafCount := e.index.leaves.usedCount
+	leafCount := e.index.livePageCount
 	_, err := e.DeleteSegment(testKey)
 	require.NoError(t, err)
-	require.Equal(t, leafCount, e.index.leaves.usedCount)
+	require.Equal(t, leafCount, e.index.livePageCount)
 	writeBlock(t, e, 1, 1)
 	for leafCount > 0 {
 		_, err := e.Maintain()
 		require.NoError(t, err)
 		leafCount -= deletionStepBlockCount / leafBlocks
-		require.Equal(t, leafCount, e.index.leaves.usedCount)
+		require.Equal(t, leafCount+1, e.index.livePageCount)
 		commitLog(t, e)
 		for _, e := range []*Engine{e, reopenWithoutLoss(t, system.Clone())} {
 			requireBlock(t, e, testKey, ViewHighest, blockVersion{isZero: true})
@@ -147,14 +158,14 @@ func TestLargeDiscardFreesBlocksInBoundedSteps(t *testing.T) {
 	e := openEngine(t, system, 1<<20)
 	// Every file has blocks of every chunk, so compaction meets detached ones.
 	for index, leafIndex := range rand.New(rand.NewPCG(1, 0)).Perm(blockCount / leafBlocks) {
-		writeBlock(t, e, uint64(leafIndex)*leafBlocks, uint64(index+1))
+		writeLeaf(t, e, uint64(leafIndex)*leafBlocks, uint64(index+1))
 	}
 	settleSequence(t, e, blockCount-1)
 	runUntilIdle(t, e)
 	writeExtent(t, e, Extent{newVersion(1, blockCount), 0, blockCount, true})
 	writeBlock(t, e, blockCount-1, blockCount+1)
 	settleSequence(t, e, blockCount+1)
-	require.Greater(t, e.index.leaves.usedCount, blockCount/leafBlocks*3/4)
+	require.Greater(t, e.index.livePageCount, blockCount/leafBlocks*3/4)
 	requireBlock(t, e, testKey, ViewHighest, blockVersion{blockCount / 2, newVersion(1, blockCount), true})
 	writeBlock(t, e, blockCount/2, blockCount+2)
 	settleSequence(t, e, blockCount+2)
@@ -182,4 +193,40 @@ func TestOnlyADiscardThatFreesEnoughAdmitsWritesAboveItsLimit(t *testing.T) {
 	writeExtent(t, l.Engine, Extent{newVersion(1, l.sequence+3), 3, 1, true})
 	_, err = l.Write(testKey, refused)
 	require.NoError(t, err)
+}
+
+func TestLargeBacklogSettlesInBoundedSteps(t *testing.T) {
+	const leafCount = 3 * settleStepBlockCount / leafBlocks
+	e := openEngine(t, NewMemoryFileSystem(), 1<<20)
+	for index := range uint64(leafCount) {
+		writeLeaf(t, e, index*leafBlocks, index+1)
+	}
+	position := e.GetAppliedPosition()
+	settleSequence(t, e, leafCount-1)
+	require.Equal(t, position+3, e.GetAppliedPosition())
+	require.Equal(t, newVersion(1, leafCount-1), e.GetWatermark(testKey))
+	require.Equal(t, leafBlocks, e.GetUnsettledCount(testKey))
+}
+
+func TestNodeOf30TBHasFewFilesAndAddressesThemAll(t *testing.T) {
+	const capacityBytes = 30e12
+	system := NewMemoryFileSystem()
+	system.SetCapacity(capacityBytes)
+	setIndexCacheBytes(t, eagerCacheBytes)
+	e := openEngine(t, system, 0)
+	require.InEpsilon(t, capacityBytes, e.GetStatistics().CapacityBytes, 0.001)
+	require.Less(t, e.space.capacityFileCount, 120_000)
+
+	// The log continues in the last file that such a node can have.
+	e.files.slots = append(e.files.slots, make([]*logFile, e.space.capacityFileCount)...)
+	require.NoError(t, e.files.createFile(true, runDirectly))
+	e.log.startBatch(e.files.takeFreeFile(), 0)
+	writeBlock(t, e, 0, 1)
+	settleSequence(t, e, 1)
+	writeBlock(t, e, 1, 2)
+	runUntilIdle(t, e)
+	require.True(t, e.getSegment(testKey).findChunk(0).isPaged(0))
+	e = reopenWithoutLoss(t, system)
+	requireData(t, e, 0, 1)
+	requireData(t, e, 1, 2)
 }

@@ -7,13 +7,13 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"drainless/internal/platform/buffer"
 )
 
 const (
-	// readAheadPageCount pages take a disk about three times as long as one page.
-	readAheadPageCount = 64
-	// smallBatchPageCount is the mean batch size up to which reading ahead pays.
-	smallBatchPageCount = 16
+	// smallBatchPageCount is the mean number of data pages up to which reading ahead pays.
+	smallBatchPageCount = 64
 	// These limits separate bad sectors, which recovery skips, from a failing device,
 	// whose data may be readable again later. A file counts if its first page does.
 	maxUnreadablePageCount, maxUnreadableFileCount = 256, 3
@@ -46,11 +46,10 @@ func (b *storedBatch) getNextCursor() logCursor {
 type logReader struct {
 	superblock superblock
 
-	file      *logFile
-	firstPage uint32
-	pages     []byte
-	// meanBatchBytes is a moving average over the latest batches.
-	meanBatchBytes int
+	ahead readAhead
+	pages []byte
+	// meanDataBytes is a moving average over the latest batches.
+	meanDataBytes int
 	// spareRecords is the buffer of a commit that has been applied. Without reuse,
 	// garbage would double the heap while the index is loaded.
 	spareRecords []byte
@@ -60,8 +59,10 @@ type logReader struct {
 	readError           error
 }
 
-func (e *Engine) newLogReader() *logReader {
-	return &logReader{superblock: e.superblock, unreadablePages: map[address]bool{}}
+// newLogReader requires a call of ahead.dropWindows if pendingReadCount exceeds 1.
+func (e *Engine) newLogReader(pendingReadCount int) *logReader {
+	ahead := readAhead{pagesPerFile: e.files.pagesPerFile, maxWindowCount: pendingReadCount}
+	return &logReader{superblock: e.superblock, ahead: ahead, unreadablePages: map[address]bool{}}
 }
 
 // checkDevice returns an error if too many reads have failed.
@@ -77,22 +78,30 @@ func (r *logReader) checkDevice() error {
 
 // readPages returns pages that are valid until the next call.
 func (r *logReader) readPages(file *logFile, firstPage uint32, pageCount int) []byte {
-	start, sizeBytes := (int(firstPage)-int(r.firstPage))*pageBytes, pageCount*pageBytes
-	if file == r.file && start >= 0 && start+sizeBytes <= len(r.pages) {
-		return r.pages[start:][:sizeBytes]
+	if r.meanDataBytes > smallBatchPageCount*pageBytes {
+		return r.loadPages(file, firstPage, pageCount)
 	}
-	if r.meanBatchBytes <= smallBatchPageCount*pageBytes {
-		pageCount = max(pageCount, min(readAheadPageCount, int(r.superblock.pagesPerFile-firstPage)))
+	return r.streamPages(file, firstPage, pageCount)
+}
+
+func (r *logReader) resizePages(pageCount int) {
+	if cap(r.pages) < pageCount*pageBytes {
+		r.pages = allocateAligned(pageCount * pageBytes)
 	}
-	return r.loadPages(file, firstPage, pageCount)[:sizeBytes]
+	r.pages = r.pages[:pageCount*pageBytes]
+}
+
+// streamPages is readPages that always reads ahead.
+func (r *logReader) streamPages(file *logFile, firstPage uint32, pageCount int) []byte {
+	if r.resizePages(pageCount); r.ahead.readPages(file, r.pages, firstPage) == nil {
+		return r.pages
+	}
+	return r.loadPages(file, firstPage, pageCount)
 }
 
 // loadPages is readPages without reading ahead.
 func (r *logReader) loadPages(file *logFile, firstPage uint32, pageCount int) []byte {
-	if cap(r.pages) < pageCount*pageBytes {
-		r.pages = allocateAligned(pageCount * pageBytes)
-	}
-	r.file, r.firstPage, r.pages = file, firstPage, r.pages[:pageCount*pageBytes]
+	r.resizePages(pageCount)
 	if _, err := file.ReadAt(r.pages, int64(firstPage)*pageBytes); err == nil {
 		return r.pages
 	}
@@ -113,9 +122,9 @@ func (r *logReader) loadPages(file *logFile, firstPage uint32, pageCount int) []
 // iteratePages yields the pages of a range. The caller must not read meanwhile.
 func (r *logReader) iteratePages(file *logFile, firstPage, endPage uint32) iter.Seq2[uint32, []byte] {
 	return func(yield func(uint32, []byte) bool) {
-		for start := firstPage; start < endPage; start += readAheadPageCount {
-			pageCount := min(readAheadPageCount, endPage-start)
-			pages := r.loadPages(file, start, int(pageCount))
+		for start := firstPage; start < endPage; start += windowPageCount {
+			pageCount := min(windowPageCount, endPage-start)
+			pages := r.streamPages(file, start, int(pageCount))
 			for index := range pageCount {
 				if !yield(start+index, getPage(pages, int(index))) {
 					return
@@ -140,7 +149,7 @@ func (r *logReader) readBatch(file *logFile, cursor logCursor, records []byte) (
 	if !isValid {
 		return b, records, false
 	}
-	r.meanBatchBytes += (header.getPageCount()*pageBytes - r.meanBatchBytes) / 4
+	r.meanDataBytes += (int(header.dataPageCount)*pageBytes - r.meanDataBytes) / 4
 	start, inlineBytes := len(records), min(int(header.recordBytes), inlineRecordBytes)
 	records = append(records, firstPage[batchHeaderBytes:][:inlineBytes]...)
 	if overflowBytes := int(header.recordBytes) - inlineBytes; overflowBytes > 0 {
@@ -158,6 +167,32 @@ func (r *logReader) hasIntactData(b storedBatch) bool {
 		return b.header.hasIntactData(b.restoredPages)
 	}
 	return b.header.hasIntactData(r.readPages(b.file, b.firstPage, b.header.getPageCount()))
+}
+
+// listFirstBatches returns the batches on the first page of each of files, which may be nil.
+func (r *logReader) listFirstBatches(files []*logFile) []storedBatch {
+	batches, errs := make([]storedBatch, len(files)), make([]error, len(files))
+	decodePage := func(index int, page []byte) {
+		if header, isValid := decodeBatchHeader(page, r.superblock.logID); isValid {
+			batches[index] = storedBatch{file: files[index], header: header}
+		}
+	}
+	runInParallel(len(files), func(index int) {
+		if files[index] == nil {
+			return
+		}
+		page := buffer.Get(pageBytes)
+		defer page.Release()
+		if _, errs[index] = files[index].ReadAt(page.Bytes, 0); errs[index] == nil {
+			decodePage(index, page.Bytes)
+		}
+	})
+	for index, err := range errs {
+		if err != nil {
+			decodePage(index, r.loadPages(files[index], 0, 1))
+		}
+	}
+	return slices.DeleteFunc(batches, func(b storedBatch) bool { return b.file == nil })
 }
 
 // listHeaders returns the batches whose headers are in a range of pages.

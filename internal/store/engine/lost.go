@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 )
 
@@ -21,35 +22,48 @@ func isResourceError(err error) bool {
 	return errors.As(err, &errno) && (errno.Temporary() || errno == syscall.ENOMEM || errno == syscall.ENFILE || errno == syscall.ENOBUFS)
 }
 
-// ListLost returns the versions of a segment that are stored without data. It visits every entry.
+// ListLost returns the versions of a segment that are stored without data. No index page has any.
 func (e *Engine) ListLost(key SegmentKey) (lost []CorruptBlock) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for block, stored := range e.index.iterateEntries(e.getSegment(key)) {
-		if stored.location == lostLocation {
-			lost = append(lost, CorruptBlock{block, stored.version})
+	s := e.getSegment(key)
+	if !s.hasLostVersions {
+		return nil
+	}
+	for c := range s.iterateChunks(0, maxChunkCount) {
+		for stored := range c.iterateEntries(nil) {
+			if stored.location == lostLocation {
+				lost = append(lost, CorruptBlock{c.getBlock(stored.offset), stored.version})
+			}
+		}
+	}
+	for _, reference := range s.unsettled.order {
+		if node := e.index.nodes.get(reference); node.location == lostLocation {
+			lost = append(lost, CorruptBlock{node.block, node.version})
 		}
 	}
 	return lost
 }
 
+// missingVersion is a version whose page Open has found absent.
+type missingVersion struct {
+	blockAddress
+	entry
+	isPaged bool
+}
+
 // storeMissingAsLost makes the versions on the missing pages of short files lost, and extends those
 // files only once that is durable: no later start could tell their pages from intact ones.
 func (e *Engine) storeMissingAsLost() error {
-	var shortFiles []*logFile
-	e.mutex.Lock()
-	for _, file := range e.files.slots {
-		if file == nil {
-			continue
-		}
-		if short, isShort := file.File.(shortFile); isShort {
-			shortFiles = append(shortFiles, file)
-			e.moveToLost(file, short.pageCount)
-		}
-	}
-	e.mutex.Unlock()
+	shortFiles := slices.DeleteFunc(slices.Clone(e.files.slots), func(file *logFile) bool { return file == nil || !file.isShort() })
 	if len(shortFiles) == 0 {
 		return nil
+	}
+	for _, missing := range e.scrub.missingBlocks {
+		// Those for whose record the disk has no space stay corrupt.
+		if e.reserveSpace(0, pagedLossRecordBytes, e.getMetadataReserve()) == nil {
+			e.moveToLost(missing)
+		}
 	}
 	if _, err := e.Commit(); err != nil {
 		return err
@@ -62,19 +76,36 @@ func (e *Engine) storeMissingAsLost() error {
 	return nil
 }
 
-// moveToLost releases the pages of file from firstPage on. Those for whose record the disk has no space stay corrupt.
-func (e *Engine) moveToLost(file *logFile, firstPage uint32) {
-	for page := firstPage; page < e.files.pagesPerFile; page++ {
-		if file.owners[page] == 0 {
-			continue
-		}
-		s, block := e.index.resolveOwner(file.owners[page])
-		from := e.files.getLocation(file, page)
-		record := appendMoveRecord(e.record[:0], s.key, block, from, lostLocation)
-		if e.reserveSpace(0, len(record), e.getMetadataReserve()) != nil {
-			return
-		}
-		e.index.moveEntries(s, block, from, lostLocation)
-		e.appendRecords(record)
+func (e *Engine) moveToLost(missing missingVersion) {
+	x, s := &e.index, e.getSegment(missing.key)
+	if x.moveEntries(s, missing.block, missing.location, lostLocation) {
+		x.releasePage(s, missing.block, missing.location)
+		e.appendRecords(appendMoveRecord(e.record[:0], s.key, missing.block, missing.location, lostLocation))
+	} else if missing.isPaged {
+		x.losePaged(s, missing.block, missing.entry)
+		record := littleEndian.AppendUint64(appendPrefix(e.record[:0], recordPagedLoss, s.key), missing.block)
+		e.appendRecords(littleEndian.AppendUint32(appendVersion(record, missing.version), missing.checksum))
 	}
+}
+
+func (x *index) applyPagedLoss(d *decoder, s *segment) error {
+	block, paged := d.readUint64(), entry{version: d.readVersion(), checksum: d.readUint32()}
+	if err := (Extent{Version: paged.version, FirstBlock: block, BlockCount: 1}).validate(); err != nil {
+		return err
+	}
+	x.losePaged(s, block, paged)
+	return nil
+}
+
+// losePaged replaces the paged entry of block, if it has one, with a buffered one without data.
+func (x *index) losePaged(s *segment, block uint64, paged entry) {
+	if !s.findChunk(block / ChunkBlocks).isPaged(getOffset(block)) {
+		return
+	}
+	c := x.ensureChunk(s, block/ChunkBlocks)
+	x.beginChange(c)
+	x.dropPaged(s, c, getOffset(block))
+	x.endChange(s, c)
+	paged.location = lostLocation
+	x.putBlock(s, block, paged, true)
 }

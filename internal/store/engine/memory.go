@@ -152,6 +152,21 @@ func (m *MemoryFileSystem) CorruptMetadata(random *rand.Rand, pageCount int) {
 	m.zeroPages(target, pageCount)
 }
 
+// CorruptIndexPages zeroes the index pages of one chunk of e, which runs on m. It reports whether there are any.
+func (m *MemoryFileSystem) CorruptIndexPages(e *Engine, key SegmentKey, chunkIndex uint32) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	set := e.getSegment(key).findChunk(uint64(chunkIndex)).getPageSet()
+	if set == nil {
+		return false
+	}
+	for _, stored := range set.pages {
+		slot, page := e.files.splitLocation(stored.location)
+		m.zeroPages(namedPage{formatFileName(slot), int(page)}, 1)
+	}
+	return true
+}
+
 type namedPage struct {
 	name string
 	page int
@@ -159,13 +174,13 @@ type namedPage struct {
 
 // listMetadataPages stops at the first lost commit.
 func listMetadataPages(system FileSystem) (pages []namedPage) {
-	e := newEngine(system)
+	e := newEngine(system, Options{})
 	names, _ := system.List()
 	if validCopy, _ := e.loadSuperblock(names); validCopy < 0 || e.openLogFiles(names) != nil {
 		return nil
 	}
 	pages = []namedPage{{superblockName, 0}, {superblockName, 1}}
-	reader := e.newLogReader()
+	reader := e.newLogReader(1)
 	for cursor := e.superblock.getStartCursor(); ; {
 		commit, _ := e.readCommit(reader, cursor)
 		if commit == nil {

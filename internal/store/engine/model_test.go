@@ -49,9 +49,26 @@ func newWrite(key SegmentKey, extent Extent) Write {
 
 func openEngine(t testing.TB, system FileSystem, fileBytes int64) *Engine {
 	t.Helper()
-	e, err := Open(system, Options{FileBytes: fileBytes, Random: rand.New(rand.NewPCG(1, 2)).Uint64})
+	return openWithOptions(t, system, Options{FileBytes: fileBytes})
+}
+
+// indexCacheBytes is the default of openWithOptions.
+var indexCacheBytes int64
+
+func openWithOptions(t testing.TB, system FileSystem, options Options) *Engine {
+	t.Helper()
+	options.IndexCacheBytes, options.Random = cmp.Or(options.IndexCacheBytes, indexCacheBytes), rand.New(rand.NewPCG(1, 2)).Uint64
+	options.ReplayWorkerCount = 3
+	e, err := Open(system, options)
 	require.NoError(t, err)
 	return e
+}
+
+func listSettled(t testing.TB, e *Engine, key SegmentKey, chunkIndex uint32) []Extent {
+	t.Helper()
+	extents, err := e.ListSettled(key, chunkIndex)
+	require.NoError(t, err)
+	return extents
 }
 
 // runUntilIdle commits and maintains until nothing is left to do.
@@ -171,11 +188,14 @@ func requireModel(t testing.TB, e *Engine, m model, blocks []uint64) {
 			requireBlock(t, e, key, NewVersionView(expected.version), expected)
 		}
 		var listed []Extent
+		var groupDigest uint64
+		groups := e.ListLevelDigests(key, 1, 0, 1)
 		for _, digest := range e.ListDigests(key, 0, 1000) {
-			extents := e.ListSettled(key, digest.Chunk)
+			extents := listSettled(t, e, key, digest.Chunk)
 			require.Equal(t, computeDigest(extents), digest.Digest)
-			listed = append(listed, extents...)
+			listed, groupDigest = append(listed, extents...), groupDigest+digest.getWeighted()
 		}
+		require.True(t, groupDigest == 0 && len(groups) == 0 || slices.Equal(groups, []ChunkDigest{{0, groupDigest}}), "digests of level 1")
 		for _, block := range blocks {
 			settled := findHighest(block, s.settled)
 			requireBlock(t, e, key, ViewSettled, settled)
@@ -188,49 +208,84 @@ func requireModel(t testing.TB, e *Engine, m model, blocks []uint64) {
 	requireAccounting(t, e)
 }
 
-func computeDigest(extents []Extent) (digest uint64) {
-	for _, extent := range extents {
-		for block := extent.FirstBlock; block < extent.getEnd(); block++ {
-			digest += blockWeights[block%ChunkBlocks] * hashVersion(extent.Version)
-		}
-	}
-	return digest
-}
-
 // requireAccounting recomputes the counters that the engine keeps incrementally.
 func requireAccounting(t testing.TB, e *Engine) {
 	t.Helper()
-	pageCount, deletedImageBytes := 0, 0
-	deletedChunks := slices.Clone(e.index.detached)
-	for _, s := range e.index.deleted {
-		deletedChunks = append(deletedChunks, s.chunks...)
-	}
-	for i := range deletedChunks {
-		for range e.index.iterateChunk(&deletedChunks[i]) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var expected index
+	isClaimed := map[location]bool{}
+	for s := range e.index.iterateSegments() {
+		pageCount := 0
+		requireOwner := func(block uint64, l location) {
+			file, page := e.files.resolveLocation(l)
+			if isClaimed[l] || !file.isInUse || e.hasAllOwners(file) && file.getOwner(page) != s.getOwner(block) {
+				require.Failf(t, "wrong page owner", "block %d of %s", block, s.key)
+			}
+			isClaimed[l] = true
 			pageCount++
 		}
-		deletedImageBytes += len(e.index.appendChunkImage(nil, SegmentKey{}, &deletedChunks[i]))
-	}
-	deletedImageBytes -= len(e.index.detached) * chunkImageBytes
-	checkpoint := appendNodeRecord(nil, 0, 0, e.index.nodeMetadata)
-	for _, s := range e.index.segments {
-		previousPageCount := pageCount
-		for block, stored := range e.index.iterateEntries(s) {
-			if stored.location.hasPage() {
-				pageCount++
-				if file, page := e.files.resolveLocation(stored.location); !file.isInUse || file.owners[page] != s.getOwner(block) {
-					require.Failf(t, "wrong page owner", "block %d of %s", block, s.key)
+		e.index.visitUnsettledPages(s, requireOwner)
+		for c := range s.iterateChunks(0, maxChunkCount) {
+			previousBytes := expected.imageBytes
+			expected.addChunkUsage(1)
+			expected.addDetailUsage(c.detail, 1)
+			unusedBytes := expected.imageBytes - previousBytes - len(appendChunkRecord(nil, recordChunkImage, s.key, c))
+			c.visitKnownPages(requireOwner)
+			set := c.getPageSet()
+			if set == nil {
+				require.Zero(t, unusedBytes)
+				continue
+			}
+			require.InDelta(t, maskBytes, unusedBytes, maskBytes)
+			pageCount -= len(set.pages) - countLostPages(set.pages)
+			var load pageLoad
+			load.addPages(chunkReference{s, c.index}, set, set.selectEntryPages())
+			e.loadPages(&load, PendingRead.Finish)
+			require.False(t, load.sets[0].hasFailed)
+			load.sets[0].visitEntries(&set.current, nil, func(stored entry) {
+				if set.findMove(stored.offset) == zeroLocation {
+					require.True(t, e.index.pagedSlots.hasSlot(e.files.getSlot(stored.location)))
+					requireOwner(c.getBlock(stored.offset), stored.location)
 				}
+			})
+		}
+		for _, detached := range e.index.detached {
+			if detached.segment == s {
+				pageCount += len(detached.entries) - countLostPages(detached.entries)
 			}
 		}
-		if len(e.index.detached) == 0 {
-			require.EqualValues(t, (pageCount-previousPageCount)*pageBytes, e.GetLiveBytes(s.key))
-		}
-		checkpoint = e.index.appendSegmentImage(checkpoint, s)
-		for i := range s.chunks {
-			checkpoint = e.index.appendChunkImage(checkpoint, s.key, &s.chunks[i])
+		require.Equal(t, pageCount, s.livePageCount)
+		if expected.livePageCount += pageCount; !s.isDeleted {
+			expected.imageBytes += len(e.index.appendSegmentImage(nil, s))
 		}
 	}
-	require.Equal(t, pageCount, e.files.livePageCount)
-	require.Equal(t, len(checkpoint)+deletedImageBytes, e.index.getCheckpointBytes())
+	expected.nodeMetadata, expected.pagedSlots = e.index.nodeMetadata, e.index.pagedSlots
+	listCounters := func(x *index) []int {
+		return []int{x.livePageCount, x.indexPageCount, x.queuedWeight, x.memoryBytes, x.getCheckpointBytes()}
+	}
+	require.Equal(t, listCounters(&expected), listCounters(&e.index))
+	if len(e.index.detached)+len(e.index.resolveQueue) == 0 {
+		requireNoOtherOwners(t, e, isClaimed)
+	}
+}
+
+func countLostPages(entries []entry) (lostCount int) {
+	for _, stored := range entries {
+		lostCount += int(encodeBool(stored.location == lostLocation))
+	}
+	return lostCount
+}
+
+func requireNoOtherOwners(t testing.TB, e *Engine, isClaimed map[location]bool) {
+	t.Helper()
+	for _, file := range e.files.tracked {
+		ownerCount := 0
+		for page, owner := range file.owners {
+			if ownerCount += int(encodeBool(owner != 0)); owner != 0 && !isClaimed[e.files.getLocation(file, uint32(page))] {
+				require.Failf(t, "dead page has an owner", "page %d of slot %d", page, file.slot)
+			}
+		}
+		require.Equal(t, ownerCount, file.livePageCount)
+	}
 }

@@ -3,19 +3,20 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 // Open recovers the log, or creates one, and makes a higher boot count durable.
 // If acknowledged mutations may be missing, it keeps the others and takes a new
 // incarnation; see GetDamage. If the error wraps ErrCorruptLog, no file has changed.
 func Open(fileSystem FileSystem, options Options) (*Engine, error) {
-	options.FileBytes = cmp.Or(options.FileBytes, DefaultFileBytes)
-	if err := ValidateFileBytes(options.FileBytes); err != nil {
+	if err := ValidateFileBytes(cmp.Or(options.FileBytes, MinFileBytes)); err != nil {
 		return nil, err
 	}
-	e := newEngine(fileSystem)
-	err := e.load(options)
+	e := newEngine(fileSystem, options)
+	err := e.load()
 	if err == nil {
 		err = e.recordBoot(options.Random)
 	}
@@ -25,15 +26,19 @@ func Open(fileSystem FileSystem, options Options) (*Engine, error) {
 	return e, nil
 }
 
-func newEngine(fileSystem FileSystem) *Engine {
-	e := &Engine{}
+func newEngine(fileSystem FileSystem, options Options) *Engine {
+	e := &Engine{options: options}
+	halfBytes := int(cmp.Or(options.IndexCacheBytes, DefaultIndexCacheBytes) / 2)
+	e.cache = pageCache{maxPageCount: halfBytes / pageBytes, positions: map[pageKey]int{}}
+	e.merge.bufferWeight = halfBytes / int(unsafe.Sizeof(entry{}))
+	e.index.minMergeWeight = min(e.merge.bufferWeight+1, defaultMergeWeight)
 	e.index.segments = map[SegmentKey]*segment{}
 	e.files.system = fileSystem
 	e.log.files = &e.files
 	return e
 }
 
-func (e *Engine) load(options Options) error {
+func (e *Engine) load() error {
 	names, err := e.files.system.List()
 	if err != nil {
 		return err
@@ -46,14 +51,15 @@ func (e *Engine) load(options Options) error {
 		if isUnused, err := e.isDirectoryUnused(names); err != nil {
 			return err
 		} else if isUnused {
-			return e.createLog(options)
+			return e.createLog()
 		}
 	}
 	return e.recoverLog(names, validCopy)
 }
 
 func (e *Engine) recordBoot(generateRandom func() uint64) error {
-	e.index.files = &e.files
+	e.activateIndex()
+	e.scan.minTrackedCount = 2 + 2*e.merge.bufferWeight/int(e.files.pagesPerFile)
 	availableBytes, err := e.files.system.GetAvailableBytes()
 	if err != nil {
 		return err
@@ -87,10 +93,18 @@ func (e *Engine) recordBoot(generateRandom func() uint64) error {
 	}
 }
 
+func selectFileBytes(availableBytes uint64) int64 {
+	return min(max(int64(1)<<bits.Len64(availableBytes/defaultFileCount)/2, minDefaultFileBytes), maxDefaultFileBytes)
+}
+
 // createLog formats a directory that isDirectoryUnused has accepted.
-func (e *Engine) createLog(options Options) error {
-	e.files.pagesPerFile = uint32(options.FileBytes / pageBytes)
-	e.superblock = superblock{pagesPerFile: e.files.pagesPerFile, logID: options.Random(), startCommit: 1}
+func (e *Engine) createLog() error {
+	availableBytes, err := e.files.system.GetAvailableBytes()
+	if err != nil {
+		return err
+	}
+	e.files.pagesPerFile = uint32(cmp.Or(e.options.FileBytes, selectFileBytes(availableBytes)) / pageBytes)
+	e.superblock = superblock{pagesPerFile: e.files.pagesPerFile, logID: e.options.Random(), startCommit: 1}
 	if err := e.createSuperblock(); err != nil {
 		return err
 	}

@@ -15,8 +15,8 @@ type entryPrefetcher struct {
 	files *fileTable
 }
 
-func (p *entryPrefetcher) addBlock(x *index, s *segment, block uint64) {
-	if stored := x.locateEntry(s.findChunk(block/ChunkBlocks), block); stored != nil {
+func (p *entryPrefetcher) addBlock(s *segment, block uint64) {
+	if stored := s.findChunk(block / ChunkBlocks).findEntry(getOffset(block)); stored != nil {
 		p.entries[p.count] = stored
 		if p.count++; p.count == len(p.entries) {
 			p.loadEntries()
@@ -27,12 +27,12 @@ func (p *entryPrefetcher) addBlock(x *index, s *segment, block uint64) {
 func (p *entryPrefetcher) loadEntries() {
 	var sum uint64
 	for _, stored := range p.entries[:p.count] {
-		sum += uint64(stored.version.Epoch) + uint64(stored.location) // An entry may span two cache lines.
+		sum += uint64(stored.location)
 	}
 	for _, stored := range p.entries[:p.count] {
 		if p.files != nil && stored.location.hasPage() {
 			file, page := p.files.resolveLocation(stored.location)
-			sum += uint64(file.owners[page])
+			sum += uint64(file.getOwner(page))
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -43,7 +43,7 @@ func (p *entryPrefetcher) loadEntries() {
 func (x *index) prefetchReads(s *segment, reads []*PendingRead) {
 	var prefetcher entryPrefetcher
 	for _, read := range reads {
-		prefetcher.addBlock(x, s, read.firstBlock)
+		prefetcher.addBlock(s, read.firstBlock)
 	}
 	prefetcher.loadEntries()
 }
@@ -54,7 +54,7 @@ func (x *index) prefetchMoves(file *logFile, pages []uint32) {
 	for _, page := range pages {
 		if owner := file.owners[page]; owner != 0 {
 			s, block := x.resolveOwner(owner)
-			prefetcher.addBlock(x, s, block)
+			prefetcher.addBlock(s, block)
 		}
 	}
 	prefetcher.loadEntries()
@@ -64,7 +64,7 @@ func (x *index) prefetchMoves(file *logFile, pages []uint32) {
 func (x *index) prefetchSettled(s *segment, references []uint32) {
 	prefetcher := entryPrefetcher{files: x.files}
 	for _, reference := range references {
-		prefetcher.addBlock(x, s, x.nodes.get(reference).block)
+		prefetcher.addBlock(s, x.nodes.get(reference).block)
 	}
 	prefetcher.loadEntries()
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -30,12 +31,14 @@ type crashRun struct {
 	sequence        uint64
 	blocks          []uint64
 	pendingReads    []func()
+	// canInterleave lets the next file operation run other operations first.
+	canInterleave bool
 
 	crashCount, lostCount, fullCount int
 	statistics                       Statistics
 }
 
-// Clusters of blocks straddle the boundaries of leaves and chunks.
+// Clusters of blocks straddle the boundaries of chunks.
 var clusterStarts = []uint64{0, ChunkBlocks - 12, 3*ChunkBlocks + 4}
 
 const clusterBlocks = 24
@@ -121,13 +124,69 @@ func (r *crashRun) mutate() {
 func (r *crashRun) beginRead() {
 	key, block := SegmentKey{}, r.blocks[r.random.IntN(len(r.blocks))]
 	blocks, data := make([]Block, 1), make([]byte, pageBytes)
-	read := r.engine.BeginRead(key, ViewHighest, block, blocks, data)
-	if blocks[0].State == BlockData {
-		r.pendingReads = append(r.pendingReads, func() {
-			read.Finish()
-			require.True(r.t, slices.Equal(newBlockData(key, block, blocks[0].Version), data), "pinned block %d changed", block)
-		})
+	read := NewPendingRead(block, blocks, data)
+	r.engine.BeginReads(key, []*PendingRead{&read})
+	s := cmp.Or(r.model[key], &modelSegment{})
+	expected := findHighest(block, s.settled, s.unsettled)
+	r.pendingReads = append(r.pendingReads, func() {
+		read.Finish()
+		require.Equal(r.t, expected.version, blocks[0].Version)
+		require.True(r.t, expected.isZero || slices.Equal(newBlockData(key, block, expected.version), data), "pinned block %d changed", block)
+	})
+}
+
+// interleavingFileSystem runs operations while Maintain has released the engine's mutex.
+type interleavingFileSystem struct {
+	FileSystem
+	run *crashRun
+}
+
+type interleavingFile struct {
+	File
+	run *crashRun
+}
+
+func (s interleavingFileSystem) wrapFile(name string, file File) File {
+	if name == superblockName || file == nil {
+		return file
 	}
+	return interleavingFile{file, s.run}
+}
+
+func (s interleavingFileSystem) Open(name string) (File, int64, error) {
+	file, sizeBytes, err := s.FileSystem.Open(name)
+	return s.wrapFile(name, file), sizeBytes, err
+}
+
+func (s interleavingFileSystem) Create(name string, sizeBytes int64, isZeroFilled bool) (File, error) {
+	file, err := s.FileSystem.Create(name, sizeBytes, isZeroFilled)
+	return s.wrapFile(name, file), err
+}
+
+func (f interleavingFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.run.interleaveOperations()
+	return f.File.ReadAt(data, offset)
+}
+
+func (f interleavingFile) Sync() error {
+	f.run.interleaveOperations()
+	return f.File.Sync()
+}
+
+func (r *crashRun) interleaveOperations() {
+	if !r.canInterleave || r.random.IntN(3) > 0 {
+		return
+	}
+	r.canInterleave = false
+	for range r.random.IntN(8) {
+		r.mutate()
+	}
+	r.beginRead()
+	r.engine.ListSettled(SegmentKey{}, r.random.Uint32N(4))
+	if r.random.IntN(2) == 0 {
+		r.durablePosition, _ = r.engine.Commit() // The next one fails too.
+	}
+	r.canInterleave = true
 }
 
 func (r *crashRun) step() {
@@ -138,7 +197,9 @@ func (r *crashRun) step() {
 	case draw < 680:
 		r.durablePosition, err = r.engine.Commit()
 	case draw < 950:
+		r.canInterleave = indexCacheBytes != 0
 		_, err = r.engine.Maintain()
+		r.canInterleave = false
 	case draw < 960:
 		err = r.engine.Confirm()
 	case draw < 980:
@@ -175,7 +236,7 @@ func (r *crashRun) reopen() {
 			r.system.FailAfter(r.random.IntN(12))
 		}
 		var err error
-		if r.engine, err = Open(r.system, Options{FileBytes: r.fileBytes, Random: r.random.Uint64}); err == nil {
+		if r.engine, err = Open(interleavingFileSystem{r.system, r}, Options{FileBytes: r.fileBytes, IndexCacheBytes: indexCacheBytes, Random: r.random.Uint64}); err == nil {
 			break
 		}
 		require.ErrorIs(r.t, err, ErrInjected)

@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
@@ -29,6 +30,8 @@ type PendingRead struct {
 	blocks     []Block
 	data       []byte
 	needsIO    bool
+	// lookup is nil if memory had every version.
+	lookup *pendingLookup
 }
 
 // Read is BeginRead with ViewHighest, then Finish.
@@ -38,14 +41,16 @@ func (e *Engine) Read(key SegmentKey, firstBlock uint64, blocks []Block, data []
 	return read.Position
 }
 
-// BeginRead fills blocks with the versions of len(blocks) blocks, atomically and
-// without I/O. data is len(blocks) blocks long, or nil to read only versions, in
-// which case Finish is optional.
+// BeginRead fills blocks with the versions of len(blocks) blocks, atomically. It waits
+// for index pages that are not cached. data is len(blocks) blocks long, or nil to
+// read only versions, in which case Finish is optional.
 func (e *Engine) BeginRead(key SegmentKey, view View, firstBlock uint64, blocks []Block, data []byte) PendingRead {
 	read := NewPendingRead(firstBlock, blocks, data)
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	e.beginRead(e.getSegment(key), view, &read)
+	e.mutex.Unlock()
+	read.finishLookup()
+	read.needsIO = slices.ContainsFunc(blocks, func(block Block) bool { return block.file != nil })
 	return read
 }
 
@@ -58,7 +63,7 @@ func NewPendingRead(firstBlock uint64, blocks []Block, data []byte) PendingRead 
 }
 
 // BeginReads is BeginRead with ViewHighest for each of reads, with one
-// acquisition of the engine's mutex.
+// acquisition of the engine's mutex and no I/O. The blocks are valid only after Finish.
 func (e *Engine) BeginReads(key SegmentKey, reads []*PendingRead) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -72,48 +77,18 @@ func (e *Engine) BeginReads(key SegmentKey, reads []*PendingRead) {
 }
 
 func (e *Engine) beginRead(s *segment, view View, read *PendingRead) {
-	e.index.selectVersions(s, view, read.firstBlock, read.blocks)
+	if e.selectVersions(s, view, read); read.lookup != nil {
+		e.beginLoad(&read.lookup.load)
+		read.needsIO = true
+	}
 	read.Position = max(s.statePosition, e.deletePosition)
 	if isPending := e.locatePages(read); isPending || view.isSettledOnly {
 		read.Position = max(read.Position, s.lastPosition)
 	}
 }
 
-// selectVersions fills blocks, with each block's location in its page field.
-func (x *index) selectVersions(s *segment, view View, firstBlock uint64, blocks []Block) {
-	var c *chunk
-	for i := range blocks {
-		block := firstBlock + uint64(i)
-		if i == 0 || block%ChunkBlocks == 0 {
-			c = s.findChunk(block / ChunkBlocks)
-		}
-		blocks[i] = Block{IsSettled: true}
-		view.offerVersion(&blocks[i], x.getSettled(c, block), true)
-		if !view.isSettledOnly {
-			for node := range x.iterateVersions(s, block) {
-				view.offerVersion(&blocks[i], node.entry, false)
-			}
-		}
-	}
-	if view.isSettledOnly {
-		return
-	}
-	for _, zero := range s.unsettled.zeros {
-		for block := max(firstBlock, zero.FirstBlock); block < min(firstBlock+uint64(len(blocks)), zero.getEnd()); block++ {
-			view.offerVersion(&blocks[block-firstBlock], entry{version: zero.Version}, false)
-		}
-	}
-}
-
-// offerVersion replaces selected if the view prefers stored.
-func (v View) offerVersion(selected *Block, stored entry, isSettled bool) {
-	if selected.Version.Less(stored.version) && (isZeroVersion(v.version) || v.version == stored.version) {
-		*selected = newBlock(stored, isSettled)
-	}
-}
-
 func newBlock(stored entry, isSettled bool) Block {
-	return Block{Version: stored.version, Checksum: stored.checksum, IsSettled: isSettled, page: uint32(stored.location)}
+	return Block{Version: stored.version, Checksum: stored.checksum, IsSettled: isSettled, page: uint64(stored.location)}
 }
 
 // locatePages sets the state of each block from its location. It copies the
@@ -121,27 +96,30 @@ func newBlock(stored entry, isSettled bool) Block {
 // others.
 func (e *Engine) locatePages(read *PendingRead) (isPending bool) {
 	for i := range read.blocks {
-		block := &read.blocks[i]
-		stored := location(block.page)
-		block.page = 0
-		if stored == lostLocation {
-			block.State = BlockCorrupt
-		}
-		if !stored.hasPage() {
-			continue
-		}
-		block.State = BlockData
-		file, page := e.files.resolveLocation(stored)
-		switch {
-		case page >= file.durablePageCount:
-			isPending = true
-			if read.data != nil {
-				copy(getPage(read.data, i), e.log.findPendingPage(file, page))
-			}
-		case read.data != nil:
-			block.file, block.page, read.needsIO = file, page, true
-			file.pinCount.Add(1)
-		}
+		isPending = e.locatePage(read, i) || isPending
+	}
+	return isPending
+}
+
+func (e *Engine) locatePage(read *PendingRead, position int) (isPending bool) {
+	block := &read.blocks[position]
+	stored := location(block.page)
+	block.page = 0
+	if stored == lostLocation {
+		block.State = BlockCorrupt
+	}
+	if !stored.hasPage() {
+		return false
+	}
+	block.State = BlockData
+	file, page := e.files.resolveLocation(stored)
+	switch isPending = page >= file.durablePageCount; {
+	case read.data == nil:
+	case isPending:
+		copy(getPage(read.data, position), e.log.findPendingPage(file, page))
+	default:
+		block.file, block.page, read.needsIO = file, uint64(page), true
+		file.pinCount.Add(1)
 	}
 	return isPending
 }
@@ -153,7 +131,7 @@ func (r PendingRead) NeedsIO() bool { return r.needsIO }
 // be called exactly once. It marks the blocks that fail as BlockCorrupt, and
 // fills zero and corrupt blocks with zero bytes.
 func (r PendingRead) Finish() {
-	if r.data == nil {
+	if r.finishLookup(); r.data == nil {
 		return
 	}
 	for i := range r.blocks {
@@ -167,15 +145,18 @@ func (r PendingRead) Finish() {
 }
 
 // iterateRuns yields the pinned blocks that are consecutive in one file, with
-// their part of the data.
+// their part of the data. Until finishLookup, those are the index pages.
 func (r PendingRead) iterateRuns() iter.Seq2[[]Block, []byte] {
+	if r.isLookupPending() {
+		r = r.lookup.load.read
+	}
 	return func(yield func([]Block, []byte) bool) {
 		for start, end := 0, 1; start < len(r.blocks); start, end = end, end+1 {
 			file, page := r.blocks[start].file, r.blocks[start].page
 			if file == nil {
 				continue
 			}
-			for end < len(r.blocks) && r.blocks[end].file == file && r.blocks[end].page == page+uint32(end-start) {
+			for end < len(r.blocks) && r.blocks[end].file == file && r.blocks[end].page == page+uint64(end-start) {
 				end++
 			}
 			if !yield(r.blocks[start:end], r.data[start*pageBytes:end*pageBytes]) {
@@ -228,10 +209,7 @@ func (e *Engine) GetMetadata(key SegmentKey) []byte {
 func (e *Engine) GetLiveBytes(key SegmentKey) uint64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if handle := int(e.getSegment(key).handle); handle < len(e.files.segmentPageCounts) {
-		return uint64(e.files.segmentPageCounts[handle]) * pageBytes
-	}
-	return 0
+	return uint64(e.getSegment(key).livePageCount) * pageBytes
 }
 
 // ListSegments returns the keys in ascending order.
@@ -254,29 +232,4 @@ func (e *Engine) GetUnsettledCount(key SegmentKey) int {
 	defer e.mutex.Unlock()
 	set := &e.getSegment(key).unsettled
 	return len(set.order) + len(set.zeros)
-}
-
-// ListSettled returns the settled versions of one chunk, ordered by block.
-func (e *Engine) ListSettled(key SegmentKey, chunk uint32) []Extent {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if c := e.getSegment(key).findChunk(uint64(chunk)); c != nil {
-		return e.index.listSettled(c)
-	}
-	return nil
-}
-
-// ListDigests returns the first maxCount digests from firstChunk on, in
-// ascending order.
-func (e *Engine) ListDigests(key SegmentKey, firstChunk uint32, maxCount int) []ChunkDigest {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	s := e.getSegment(key)
-	var digests []ChunkDigest
-	for offset, _ := s.searchChunks(uint64(firstChunk)); offset < len(s.chunks) && len(digests) < maxCount; offset++ {
-		if c := &s.chunks[offset]; c.digest != 0 {
-			digests = append(digests, ChunkDigest{c.index, c.digest})
-		}
-	}
-	return digests
 }

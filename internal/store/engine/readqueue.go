@@ -33,6 +33,8 @@ type ReadQueue struct {
 	// submitted has one element for each transfer that the reaper must collect.
 	submitted  chan struct{}
 	goroutines sync.WaitGroup
+	// lookups counts the jobs that have yet to submit their data, which their index pages locate.
+	lookups sync.WaitGroup
 
 	submittedCount, completedCount atomic.Uint64
 }
@@ -71,9 +73,19 @@ func (q *ReadQueue) releaseRead(r *queuedRead) {
 		job := r.job
 		r.job = nil
 		queuedReadPool.Put(r)
+		if job.GetPendingRead().isLookupPending() {
+			go q.submitData(job) // It may wait for a transfer, which needs this goroutine.
+			return
+		}
 		job.Run()
 		q.completedCount.Add(1)
 	}
+}
+
+func (q *ReadQueue) submitData(job ReadJob) {
+	defer q.lookups.Done()
+	job.GetPendingRead().finishLookup()
+	q.jobs <- job
 }
 
 // NewReadQueue starts a queue, which the caller must close.
@@ -99,6 +111,9 @@ func NewReadQueue() (*ReadQueue, error) {
 // the queue is full.
 func (q *ReadQueue) Submit(job ReadJob) {
 	q.submittedCount.Add(1)
+	if job.GetPendingRead().isLookupPending() {
+		q.lookups.Add(1)
+	}
 	q.jobs <- job
 }
 
@@ -109,6 +124,7 @@ func (q *ReadQueue) GetCounts() (submittedCount, completedCount uint64) {
 
 // Close runs the remaining jobs. No call of Submit may be running or follow.
 func (q *ReadQueue) Close() {
+	q.lookups.Wait()
 	close(q.jobs)
 	q.goroutines.Wait()
 	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0)
@@ -148,7 +164,7 @@ func (q *ReadQueue) prepareTransfer(read *queuedRead, blocks []Block, data []byt
 	}
 	t := <-q.idle
 	t.file, t.blocks = file, blocks
-	t.control.descriptor, t.control.offset = uint32(file.descriptor), uint64(blocks[0].page)*pageBytes
+	t.control.descriptor, t.control.offset = uint32(file.descriptor), blocks[0].page*pageBytes
 	// The job keeps data alive, and the heap does not move it.
 	t.control.address, t.control.sizeBytes = uint64(uintptr(unsafe.Pointer(&data[0]))), uint64(len(data))
 	read.referenceCount.Add(1)

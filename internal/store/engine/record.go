@@ -3,42 +3,47 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"drainless/internal/rpc/vdisk"
 )
 
+var errTruncatedRecord = errors.New("last record is truncated")
+
 type recordKind uint8
 
-// Every record starts with its kind, and all but recordNode and
-// recordCheckpointStart continue with a segment key.
+// Every record starts with its kind, and all but recordNode, recordCheckpointStart
+// and recordPagedSlot continue with a segment key.
 const (
-	recordNode            recordKind = iota + 1 // incarnation, boot count, blob
-	recordWrite                                 // is settled, version, first block, count, count*(checksum, location)
-	recordZero                                  // is settled, version, first block, count
-	recordSettle                                // watermark
-	recordVoid                                  // low, high
-	recordMetadata                              // blob
-	recordDelete                                // no fields
-	recordMove                                  // block, old location, new location
-	recordSegmentImage                          // watermark, blob; empties the unsettled set
-	recordChunkImage                            // index, base, leaf mask, per leaf: entry mask, entries
-	recordCheckpointStart                       // no fields
-	recordScrubCursor                           // block; does not create the segment
+	recordNode              recordKind = iota + 1 // incarnation, boot count, blob
+	recordWrite                                   // is settled, version, first block, count, count*(checksum, location)
+	recordZero                                    // is settled, version, first block, count
+	recordSettle                                  // watermark
+	recordVoid                                    // low, high
+	recordMetadata                                // blob
+	recordDelete                                  // no fields
+	recordMove                                    // block, old location, new location
+	recordSegmentImage                            // watermark, blob; empties the unsettled set
+	recordUnpagedChunkImage                       // see applyUnpagedChunkImage
+	recordCheckpointStart                         // blob of index.pagedSlots
+	recordScrubCursor                             // block; does not create the segment
+	recordChunkImage                              // see appendChunkRecord
+	recordChunkUpdate                             // a recordChunkImage that is no part of a checkpoint
+	recordPagedMove                               // block, new location
+	recordPagedSlot                               // slot, is in index.pagedSlots
+	recordPagedLoss                               // block, version, checksum
 )
 
 const (
-	versionBytes        = 16
-	recordPrefixBytes   = 1 + 12
-	nodeRecordBytes     = 1 + 8 + 8 + 4
-	writeRecordBytes    = recordPrefixBytes + 1 + versionBytes + 8 + 4
-	blockReferenceBytes = 4 + 4
-	moveRecordBytes     = recordPrefixBytes + 8 + 4 + 4
-	segmentImageBytes   = recordPrefixBytes + versionBytes + 4
-	chunkImageBytes     = recordPrefixBytes + 4 + versionBytes + 8
-	leafImageBytes      = 2
-	entryImageBytes     = versionBytes + blockReferenceBytes
+	versionBytes         = 16
+	recordPrefixBytes    = 1 + 12
+	nodeRecordBytes      = 1 + 8 + 8 + 4
+	writeRecordBytes     = recordPrefixBytes + 1 + versionBytes + 8 + 4
+	locationBytes        = locationBits / 8
+	blockReferenceBytes  = 4 + locationBytes
+	moveRecordBytes      = recordPrefixBytes + 8 + 2*locationBytes
+	pagedLossRecordBytes = recordPrefixBytes + 8 + versionBytes + 4
+	pagedSlotRecordBytes = 1 + 4 + 1
 )
 
 func appendPrefix(record []byte, kind recordKind, key SegmentKey) []byte {
@@ -54,8 +59,12 @@ func appendBlob(record, blob []byte) []byte {
 	return append(littleEndian.AppendUint32(record, uint32(len(blob))), blob...)
 }
 
+func appendLocation(record []byte, l location) []byte {
+	return littleEndian.AppendUint16(littleEndian.AppendUint32(record, uint32(l)), uint16(l>>32))
+}
+
 func appendBlockReference(record []byte, stored entry) []byte {
-	return littleEndian.AppendUint32(littleEndian.AppendUint32(record, stored.checksum), uint32(stored.location))
+	return appendLocation(littleEndian.AppendUint32(record, stored.checksum), stored.location)
 }
 
 func appendNodeRecord(record []byte, incarnation, bootCount uint64, metadata []byte) []byte {
@@ -74,45 +83,19 @@ func appendExtentRecord(record []byte, key SegmentKey, extent Extent, isSettled 
 
 func appendMoveRecord(record []byte, key SegmentKey, block uint64, from, to location) []byte {
 	record = littleEndian.AppendUint64(appendPrefix(record, recordMove, key), block)
-	return appendUint32s(record, uint32(from), uint32(to))
+	return appendLocation(appendLocation(record, from), to)
+}
+
+func appendPagedMoveRecord(record []byte, key SegmentKey, block uint64, to location) []byte {
+	return appendLocation(littleEndian.AppendUint64(appendPrefix(record, recordPagedMove, key), block), to)
+}
+
+func appendPagedSlotRecord(record []byte, slot uint32, isPaged bool) []byte {
+	return append(littleEndian.AppendUint32(append(record, byte(recordPagedSlot)), slot), encodeBool(isPaged))
 }
 
 func appendScrubCursorRecord(record []byte, cursor blockAddress) []byte {
 	return littleEndian.AppendUint64(appendPrefix(record, recordScrubCursor, cursor.key), cursor.block)
-}
-
-// appendSegmentImage encodes all of a segment except its settled versions.
-func (x *index) appendSegmentImage(record []byte, s *segment) []byte {
-	record = appendBlob(appendVersion(appendPrefix(record, recordSegmentImage, s.key), s.watermark), s.metadata)
-	for _, reference := range s.unsettled.order {
-		node := x.nodes.get(reference)
-		record = appendExtentRecord(record, s.key, Extent{Version: node.version, FirstBlock: node.block, BlockCount: 1}, false)
-		record = appendBlockReference(record, node.entry)
-	}
-	for _, extent := range s.unsettled.zeros {
-		record = appendExtentRecord(record, s.key, extent, false)
-	}
-	return record
-}
-
-func (x *index) appendChunkImage(record []byte, key SegmentKey, c *chunk) []byte {
-	record = appendVersion(littleEndian.AppendUint32(appendPrefix(record, recordChunkImage, key), c.index), c.base)
-	leafMaskOffset, entryMaskOffset := len(record), 0
-	record = littleEndian.AppendUint64(record, 0)
-	var leafMask uint64
-	for block, stored := range x.iterateChunk(c) {
-		if leafBit := uint64(1) << (block % ChunkBlocks / leafBlocks); leafMask&leafBit == 0 {
-			leafMask |= leafBit
-			entryMaskOffset, record = len(record), append(record, 0, 0)
-		}
-		record[entryMaskOffset+int(block%leafBlocks/8)] |= 1 << (block % 8)
-		record = appendBlockReference(appendVersion(record, stored.version), *stored)
-	}
-	littleEndian.PutUint64(record[leafMaskOffset:], leafMask)
-	for _, run := range c.listRuns() {
-		record = appendExtentRecord(record, key, c.getExtent(run), true)
-	}
-	return record
 }
 
 func (d *decoder) readVersion() vdisk.Version {
@@ -121,21 +104,29 @@ func (d *decoder) readVersion() vdisk.Version {
 
 func (d *decoder) readBlob() []byte { return d.readBytes(int(d.readUint32())) }
 
+func (d *decoder) readLocation() location {
+	l := location(d.readUint32())
+	if d.formatVersion < firstPagedFormatVersion {
+		return widenLocation(l)
+	}
+	return l | location(d.readUint16())<<32
+}
+
 func (d *decoder) readEntry(version vdisk.Version) entry {
-	return entry{version: version, checksum: d.readUint32(), location: location(d.readUint32())}
+	return entry{version: version, checksum: d.readUint32(), location: d.readLocation()}
 }
 
 // applyRecords applies the records of one commit. After an error the index is
 // unusable.
-func (x *index) applyRecords(records []byte) error {
-	d := &decoder{remaining: records}
+func (x *index) applyRecords(records []byte, formatVersion uint32) error {
+	d := &decoder{remaining: records, formatVersion: formatVersion}
 	for len(d.remaining) > 0 {
 		if err := x.applyRecord(d); err != nil {
 			return err
 		}
 	}
 	if d.isTruncated {
-		return errors.New("last record is truncated")
+		return errTruncatedRecord
 	}
 	return nil
 }
@@ -148,6 +139,13 @@ func (x *index) applyRecord(d *decoder) error {
 	}
 	if kind == recordCheckpointStart {
 		x.startReplayedCheckpoint()
+		if d.formatVersion >= firstPagedFormatVersion {
+			x.pagedSlots = slices.Clone(d.readBlob())
+		}
+		return nil
+	}
+	if kind == recordPagedSlot {
+		x.pagedSlots.setSlot(d.readUint32()%maxSlotCount, d.readUint8() != 0)
 		return nil
 	}
 	key := SegmentKey{Disk: vdisk.ID(d.readUint64()), Index: d.readUint32()}
@@ -171,8 +169,7 @@ func (x *index) applyRecord(d *decoder) error {
 		x.deleteSegment(s)
 	case recordMove:
 		// The entry is absent if a later image in the same checkpoint supplies it.
-		block, from, to := d.readUint64(), location(d.readUint32()), location(d.readUint32())
-		if to != zeroLocation {
+		if block, from, to := d.readUint64(), d.readLocation(), d.readLocation(); to != zeroLocation {
 			x.moveEntries(s, block, from, to)
 		}
 	case recordSegmentImage:
@@ -181,8 +178,16 @@ func (x *index) applyRecord(d *decoder) error {
 		x.dropUnsettled(s, matchEveryVersion)
 		s.watermark = d.readVersion()
 		x.setMetadata(s, d.readBlob())
-	case recordChunkImage:
-		return x.applyChunkImage(d, s)
+	case recordPagedMove:
+		if block, to := d.readUint64(), d.readLocation(); to.hasPage() {
+			x.movePaged(s, block, to)
+		}
+	case recordChunkImage, recordChunkUpdate:
+		return x.applyChunkRecord(d.readBlob(), s, kind)
+	case recordPagedLoss:
+		return x.applyPagedLoss(d, s)
+	case recordUnpagedChunkImage:
+		return x.applyUnpagedChunkImage(d, s)
 	default:
 		return fmt.Errorf("record has unknown kind %d", kind)
 	}
@@ -205,27 +210,6 @@ func (x *index) applyExtentRecord(d *decoder, s *segment, isZero bool) error {
 			return fmt.Errorf("write of block %d has no location", block)
 		}
 		x.putBlock(s, block, stored, isSettled)
-	}
-	return nil
-}
-
-func (x *index) applyChunkImage(d *decoder, s *segment) error {
-	chunkIndex := uint64(d.readUint32())
-	if chunkIndex >= MaxBlockCount/ChunkBlocks {
-		return fmt.Errorf("chunk index %d is out of range", chunkIndex)
-	}
-	x.replayed.recordImage(s, chunkIndex+1)
-	c := x.ensureChunk(s, chunkIndex)
-	x.resetChunk(c, d.readVersion())
-	for leafMask := d.readUint64(); leafMask != 0; leafMask &= leafMask - 1 {
-		for entryMask := d.readUint16(); entryMask != 0; entryMask &= entryMask - 1 {
-			offset, stored := uint16(bits.TrailingZeros64(leafMask)*leafBlocks+bits.TrailingZeros16(entryMask)), d.readEntry(d.readVersion())
-			if stored.location != zeroLocation {
-				x.putChunkEntry(c, uint64(offset), stored, true)
-			} else { // Only minFormatVersion has entries for zeros.
-				x.putZeroRun(c, zeroRun{stored.version, offset, offset + 1})
-			}
-		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -30,14 +31,18 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 	if err := e.openLogFiles(names); err != nil {
 		return err
 	}
-	reader := e.newLogReader()
+	reader := e.newLogReader(recoveryReadCount)
 	if validCopy < 0 {
 		e.findReplayStart(reader)
 	} else if e.superblock.hasLostCommits {
 		e.recordLoss(e.superblock.startCommit, 1)
 	}
+	if validCopy >= 0 {
+		e.startParallelReplay()
+	}
 	end, unconfirmed, err := e.replayCommits(reader)
-	if err != nil {
+	reader.ahead.dropWindows()
+	if err = cmp.Or(e.finishParallelReplay(), err); err != nil {
 		return err
 	}
 	if validCopy < 0 {
@@ -72,8 +77,8 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 	if err := e.repairShortFiles(end); err != nil {
 		return err
 	}
-	if e.resumeDestination(); e.compaction.destination != nil {
-		if err := e.files.reallocateLogFile(e.compaction.destination); err != nil {
+	if e.resumeDestination(); e.compaction.destination.file != nil {
+		if err := e.files.reallocateLogFile(e.compaction.destination.file); err != nil {
 			return err
 		}
 	}
@@ -100,21 +105,21 @@ func (e *Engine) resumeLog(end logCursor) error {
 // openLogFiles fills the file table.
 func (e *Engine) openLogFiles(names []string) error {
 	e.files.pagesPerFile, e.log.logID = e.superblock.pagesPerFile, e.superblock.logID
-	for _, name := range names {
-		slot, isLogFile := parseFileName(name)
-		if !isLogFile || slot >= e.files.getMaxSlotCount() {
-			continue
+	files, errs := make([]File, len(names)), make([]error, len(names))
+	runInParallel(len(names), func(index int) {
+		if slot, isLogFile := parseFileName(names[index]); isLogFile && slot < maxSlotCount {
+			var sizeBytes int64
+			if files[index], sizeBytes, errs[index] = e.files.system.Open(names[index]); sizeBytes < e.files.getFileBytes() {
+				files[index] = shortFile{files[index], uint32(sizeBytes / pageBytes)}
+			}
 		}
-		file, sizeBytes, err := e.files.system.Open(name)
-		if err != nil {
-			return err
+	})
+	for index, file := range files {
+		if slot, _ := parseFileName(names[index]); file != nil && errs[index] == nil {
+			e.files.addRecoveredFile(slot, file)
 		}
-		if sizeBytes < e.files.getFileBytes() {
-			file = shortFile{file, uint32(sizeBytes / pageBytes)}
-		}
-		e.files.addRecoveredFile(slot, file)
 	}
-	return nil
+	return cmp.Or(errs...)
 }
 
 func (t *fileTable) addRecoveredFile(slot uint32, file File) {
@@ -155,6 +160,9 @@ func (e *Engine) replayCommits(reader *logReader) (end logCursor, unconfirmed *s
 			return end, last, e.applyCommit(last)
 		}
 		if err := e.applyCommit(last); err != nil || end.commit > durableCommit {
+			return end, nil, err
+		}
+		if err := e.finishParallelReplay(); err != nil {
 			return end, nil, err
 		}
 		end = e.skipLostCommits(end.commit, durableCommit, later)
@@ -220,7 +228,7 @@ func (e *Engine) applyCommit(commit *storedCommit) error {
 			e.damage.RestoredBatchCount++
 		}
 	}
-	if err := e.index.applyRecords(commit.records); err != nil {
+	if err := e.replayRecords(commit.records, commit.batches[0].header.formatVersion); err != nil {
 		return fmt.Errorf("%w: commit %d: %w", ErrCorruptLog, commit.cursor.commit, err)
 	}
 	if replayed := e.index.replayed; replayed != nil && replayed.start.commit == 0 {
@@ -233,13 +241,12 @@ func (e *Engine) applyCommit(commit *storedCommit) error {
 // breakAddress, which belongs to commit.
 func (e *Engine) listLaterBatches(reader *logReader, breakAddress address, commit uint64) (batches []storedBatch) {
 	isEarlier := func(b storedBatch) bool { return b.header.commit < commit }
-	for _, file := range e.files.slots {
-		switch {
-		case file == nil:
-		case file.slot == breakAddress.slot:
-			batches = append(batches, reader.listHeaders(file, breakAddress.page, e.files.pagesPerFile)...)
-		case len(slices.DeleteFunc(reader.listHeaders(file, 0, 1), isEarlier)) > 0:
-			batches = append(batches, reader.listHeaders(file, 0, e.files.pagesPerFile)...)
+	if file := e.files.getFile(breakAddress.slot); file != nil {
+		batches = reader.listHeaders(file, breakAddress.page, e.files.pagesPerFile)
+	}
+	for _, first := range reader.listFirstBatches(e.files.slots) {
+		if first.file.slot != breakAddress.slot && !isEarlier(first) {
+			batches = append(batches, reader.listHeaders(first.file, 0, e.files.pagesPerFile)...)
 		}
 	}
 	return slices.DeleteFunc(batches, isEarlier)
@@ -282,50 +289,4 @@ func rewriteCommit(reader *logReader, commit *storedCommit) error {
 		}
 	}
 	return nil
-}
-
-// rebuildFileTable derives the live pages and the files in use from the index.
-func (e *Engine) rebuildFileTable(reader *logReader, end logCursor) {
-	if end.address != lostAddress {
-		head := e.files.slots[end.slot]
-		head.lastCommit, head.durablePageCount = end.commit, end.page
-	}
-	var conflicts []pageReference
-	for _, s := range e.index.handles {
-		if s == nil {
-			continue
-		}
-		for block, stored := range e.index.iterateEntries(s) {
-			if stored.location.hasPage() && !e.claimRecoveredPage(s, block, stored.location) {
-				conflicts = append(conflicts, pageReference{s, block, stored.location})
-			}
-		}
-	}
-	e.resolveConflicts(reader, conflicts, end.commit)
-	for _, file := range e.files.slots {
-		if file != nil && !file.isInUse && e.isInTail(file) {
-			e.files.markInUse(file)
-		}
-	}
-	e.listDamagedSegments()
-}
-
-// claimRecoveredPage reports false if the page is unwritten or has another owner.
-func (e *Engine) claimRecoveredPage(s *segment, block uint64, l location) bool {
-	file, page := e.files.ensureRecoveredFile(uint32(l)/e.files.pagesPerFile), uint32(l)%e.files.pagesPerFile
-	if file != nil && !file.isInUse {
-		e.files.markInUse(file)
-	}
-	if file != nil && file.owners != nil && file.owners[page] == s.getOwner(block) {
-		e.files.sharePage(e.files.getLocation(file, page))
-		return true
-	}
-	if file == nil || page >= file.durablePageCount || file.owners[page] != 0 {
-		return false
-	}
-	e.files.claimPage(file, page, s.getOwner(block))
-	if short, isShort := file.File.(shortFile); isShort && page >= short.pageCount {
-		e.scrub.missingBlocks = append(e.scrub.missingBlocks, blockAddress{s.key, block})
-	}
-	return true
 }

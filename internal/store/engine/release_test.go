@@ -89,3 +89,28 @@ func TestFlippedBitInFormat2IsCorrected(t *testing.T) {
 		}
 	}
 }
+
+func TestFormat2ConversionSurvivesACrashAtEveryOperation(t *testing.T) {
+	setIndexCacheBytes(t, eagerCacheBytes)
+	original := loadReleaseLog(t)
+	original.SetCapacity(max(original.GetUsedBytes(), int64(reopenWithoutLoss(t, original.Clone()).GetStatistics().LiveBytes)*100/60))
+	for operationCount, err := 0, ErrInjected; err != nil; operationCount++ {
+		system, random := original.Clone(), rand.New(rand.NewPCG(uint64(operationCount), 0))
+		system.FailAfter(operationCount)
+		var e *Engine
+		e, err = Open(system, Options{IndexCacheBytes: eagerCacheBytes})
+		for hasProgressed := true; hasProgressed && err == nil; {
+			if hasProgressed, err = e.Maintain(); err == nil {
+				_, err = e.Commit()
+			}
+		}
+		if err != nil {
+			require.ErrorIs(t, err, ErrInjected)
+		}
+		system.Crash(random)
+		e = reopenWithoutLoss(t, system)
+		runUntilIdle(t, e)
+		require.Positive(t, e.index.indexPageCount)
+		requireReleaseContents(t, reopenWithoutLoss(t, system))
+	}
+}

@@ -102,51 +102,6 @@ func (e *Engine) canHideCommit(reader *logReader, breakAddress address) bool {
 	return file.isShort() || reader.unreadablePages[breakAddress]
 }
 
-// pageReference is a stored version of a block, named by its page.
-type pageReference struct {
-	segment  *segment
-	block    uint64
-	location location
-}
-
-// resolveConflicts drops the versions whose page has been reused, because the
-// record that freed or moved it is lost. Of two claims, the checksum decides.
-func (e *Engine) resolveConflicts(reader *logReader, conflicts []pageReference, endCommit uint64) {
-	for _, claim := range conflicts {
-		file, page := e.files.resolveLocation(claim.location)
-		checksum := e.index.findPageEntry(claim.segment, claim.block, claim.location).checksum
-		if file == nil || file.owners[page] == 0 || ComputeChecksum(reader.loadPages(file, page, 1)) != checksum {
-			e.index.dropPageEntry(claim)
-			continue
-		}
-		for file.owners[page] != 0 && file.owners[page] != claim.segment.getOwner(claim.block) {
-			s, block := e.index.resolveOwner(file.owners[page])
-			e.files.releasePage(claim.location)
-			e.index.dropPageEntry(pageReference{s, block, claim.location})
-		}
-		e.claimRecoveredPage(claim.segment, claim.block, claim.location)
-	}
-	if len(conflicts) > 0 && e.damage.LostCommitCount == 0 {
-		e.recordLoss(endCommit-1, 1)
-	}
-}
-
-func (x *index) dropPageEntry(reference pageReference) {
-	s, block := reference.segment, reference.block
-	stored := x.findPageEntry(s, block, reference.location)
-	c := s.findChunk(block / ChunkBlocks)
-	isSettled := stored == x.findEntry(c, block)
-	if x.replayed.hasImage(s, block, isSettled) {
-		x.replayed = nil // No record drops the entry, so the checkpoint would restore it.
-	}
-	if isSettled {
-		x.dropEntry(c, block, stored)
-		x.freeEmptyLeaves(c, 0, ChunkBlocks)
-	} else {
-		x.dropNodes(s, func(node *unsettledNode) bool { return &node.entry == stored })
-	}
-}
-
 // shortFile stands in during recovery for a file that is truncated or, with a nil
 // File, absent. Its missing pages read as zeros.
 type shortFile struct {
@@ -174,7 +129,7 @@ func (f shortFile) Close() error {
 // ensureRecoveredFile returns the file of a slot that the log refers to, or nil if
 // no file can have that slot.
 func (t *fileTable) ensureRecoveredFile(slot uint32) *logFile {
-	if t.getFile(slot) == nil && slot < t.getMaxSlotCount() && int(slot) < len(t.slots)+maxMissingFileCount {
+	if t.getFile(slot) == nil && slot < maxSlotCount && int(slot) < len(t.slots)+maxMissingFileCount {
 		t.addRecoveredFile(slot, shortFile{})
 	}
 	return t.getFile(slot)
@@ -251,12 +206,7 @@ func (e *Engine) identifyLog(names []string) error {
 // continue each other up to the newest. That is at or before the latest checkpoint
 // unless files are damaged too, which nothing would show. So it counts as a loss.
 func (e *Engine) findReplayStart(reader *logReader) {
-	var firstBatches []storedBatch
-	for _, file := range e.files.slots {
-		if file != nil {
-			firstBatches = append(firstBatches, reader.listHeaders(file, 0, 1)...)
-		}
-	}
+	firstBatches := reader.listFirstBatches(e.files.slots)
 	slices.SortStableFunc(firstBatches, func(a, b storedBatch) int { return cmp.Compare(b.header.commit, a.header.commit) })
 	e.superblock.start, e.superblock.startCommit = address{}, math.MaxUint64
 	var batches []storedBatch

@@ -1,114 +1,248 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"flag"
+	"math/rand/v2"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/rpc/vdisk"
 )
 
 var (
-	storedGiB    = flag.Int("stored-gib", 4, "data in the log of BenchmarkLargeLog")
+	storedGiB    = flag.Uint64("stored-gib", 64, "data in the log of BenchmarkLargeLog, a multiple of 64")
 	largeLogPath = flag.String("large-log", "", "directory in which BenchmarkLargeLog keeps its log for later runs")
 )
 
-// sparseDirectory leaves holes for pages of zeros and never syncs, so that a log
-// with a terabyte of zero data takes only the space of its headers and records.
-type sparseDirectory struct{ *Directory }
+const (
+	largeFilePages, largeSegmentChunks = maxDefaultFileBytes / pageBytes, 64 << 30 / pageBytes / ChunkBlocks
+	// The chunks of a largeLog have largeSetPages each, and firstIndexSlot is above the files of its first commits.
+	largeSetPages, firstIndexSlot = 4 + parityPageCount, 64
+	largeFileSets                 = (largeFilePages - 1) / largeSetPages
+)
 
-type sparseFile struct{ *directoryFile }
+var zeroChecksum = ComputeChecksum(make([]byte, pageBytes))
 
-func (d sparseDirectory) Create(name string, sizeBytes int64, _ bool) (File, error) {
-	file := d.newFile(name)
-	file.flags = os.O_RDWR
+// largeLog is the file system of a node that is 60% full after uniform overwrites. Every block has data, which
+// is zeros and so a hole. The initial index pages are holes too, and a read computes them again. Nothing is synced.
+type largeLog struct {
+	*Directory
+	chunkCount, firstDataSlot, dataFileCount uint64
+
+	mutex     sync.Mutex
+	fileCount int
+}
+
+func newLargeLog(directory *Directory) *largeLog {
+	l := &largeLog{Directory: directory, chunkCount: *storedGiB / 64 * largeSegmentChunks}
+	l.firstDataSlot = firstIndexSlot + l.chunkCount/largeFileSets + 1
+	l.dataFileCount = l.chunkCount * ChunkBlocks / (largeFilePages - 1) * 13 / 10
+	return l
+}
+
+func (l *largeLog) wrapFile(name string, file File) File {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.fileCount++
+	slot, _ := parseFileName(name)
+	return &largeFile{file.(*directoryFile), l, uint64(slot)}
+}
+
+func (l *largeLog) Open(name string) (File, int64, error) {
+	file, sizeBytes, err := l.Directory.Open(name)
+	if err != nil {
+		return nil, 0, err
+	}
+	return l.wrapFile(name, file), sizeBytes, nil
+}
+
+func (l *largeLog) Create(name string, sizeBytes int64, _ bool) (File, error) {
+	file := l.newFile(name)
 	handle, err := file.acquireHandle(os.O_CREATE | os.O_TRUNC)
 	if err != nil {
 		return nil, err
 	}
 	defer file.releaseHandle()
-	return sparseFile{file}, handle.Truncate(sizeBytes)
+	return l.wrapFile(name, file), handle.Truncate(sizeBytes)
 }
 
-func (f sparseFile) WriteAt(data []byte, offset int64) (int, error) {
-	for start, end := 0, 0; start < len(data); start = end + pageBytes {
-		for end = start; end < len(data) && !bytes.Equal(data[end:end+pageBytes], getZeroBytes()[:pageBytes]); {
-			end += pageBytes
-		}
-		if end > start {
-			if _, err := f.directoryFile.WriteAt(data[start:end], offset+int64(start)); err != nil {
-				return start, err
+func (l *largeLog) GetAvailableBytes() (uint64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return uint64(max(0, int(*storedGiB<<30)*10/6+(2*firstIndexSlot-l.fileCount)*maxDefaultFileBytes)), nil
+}
+
+type largeFile struct {
+	*directoryFile
+	log  *largeLog
+	slot uint64
+}
+
+func (f *largeFile) Sync() error { f.isDirty.Store(false); return nil }
+
+func (f *largeFile) ReadAt(data []byte, offset int64) (int, error) {
+	byteCount, err := f.directoryFile.ReadAt(data, offset)
+	if f.slot < firstIndexSlot || f.slot >= f.log.firstDataSlot || offset == 0 {
+		return byteCount, err
+	}
+	pages, computedChunk := make([]byte, maxSetPageCount*pageBytes), f.log.chunkCount
+	for index := range len(data) / pageBytes {
+		page := uint64(offset/pageBytes) + uint64(index) - 1
+		if chunkIndex := (f.slot-firstIndexSlot)*largeFileSets + page/largeSetPages; chunkIndex < f.log.chunkCount && slices.Max(getPage(data, index)) == 0 {
+			if chunkIndex != computedChunk {
+				encodeIndexPages(pages, f.log.listEntries(chunkIndex, nil))
 			}
+			computedChunk = chunkIndex
+			copy(getPage(data, index), getPage(pages, int(page%largeSetPages)))
 		}
 	}
-	return len(data), nil
+	return byteCount, err
 }
 
-func (f sparseFile) Sync() error { f.isDirty.Store(false); return nil }
-
-const segmentBlockCount = 1 << 30 / pageBytes
-
-func getLargeLogKey(gib int) SegmentKey {
-	return SegmentKey{Disk: vdisk.ID(1 + gib/64), Index: uint32(gib % 64)}
-}
-
-// writeLargeLog leaves a checkpoint and the longest tail that can follow it, in
-// commits of 1 MiB.
-func writeLargeLog(b *testing.B, path string) {
-	e := openEngine(b, sparseDirectory{openTestDirectory(b, path)}, 0)
-	write := Write{BlockCount: 256, Data: make([]byte, 256*pageBytes)}
-	for range write.BlockCount {
-		write.Checksums = append(write.Checksums, ComputeChecksum(write.Data[:pageBytes]))
+// listEntries scatters the blocks of a chunk over all files of data.
+func (l *largeLog) listEntries(chunkIndex uint64, entries []entry) []entry {
+	for offset := range uint16(ChunkBlocks) {
+		block := chunkIndex*ChunkBlocks + uint64(offset)
+		slot, page := l.firstDataSlot+block%l.dataFileCount, 1+block/l.dataFileCount
+		version := newVersion(1, 1+mixBits(block)>>32)
+		entries = append(entries, entry{version: version, location: location(slot*largeFilePages + page), checksum: zeroChecksum, offset: offset})
 	}
-	for gib := range *storedGiB {
-		if gib == *storedGiB*10/11 {
-			runUntilIdle(b, e)
+	return entries
+}
+
+// buildChunk buffers from none to defaultMergeWeight-1 entries, as in the steady state.
+func (l *largeLog) buildChunk(chunkIndex uint64, entries []entry, data []byte) chunk {
+	c, set := chunk{index: uint32(chunkIndex % largeSegmentChunks), count: 1}, &pageSet{pages: encodeIndexPages(data, entries)}
+	for index := range set.pages {
+		slot, page := firstIndexSlot+chunkIndex/largeFileSets, 1+chunkIndex%largeFileSets*largeSetPages+uint64(index)
+		set.pages[index].location = location(slot*largeFilePages + page)
+	}
+	for _, stored := range entries {
+		d, digest := c.ensureDetail(stored.version), blockWeights[stored.offset]*hashVersion(stored.version)
+		if uint64(stored.offset) < chunkIndex%defaultMergeWeight {
+			d.mask.addOffset(stored.offset)
+			d.entries, c.digest = append(d.entries, stored), c.digest+digest
+		} else {
+			set.current.addOffset(stored.offset)
+			set.digest += digest
 		}
-		for write.FirstBlock = 0; write.FirstBlock < segmentBlockCount; write.FirstBlock += 256 {
-			write.Version = newVersion(1, write.FirstBlock+1)
-			_, err := e.WriteSettled(getLargeLogKey(gib), write)
-			require.NoError(b, err)
-			_, err = e.Commit()
-			require.NoError(b, err)
+	}
+	c.detail.paged = set
+	return c
+}
+
+func getLargeLogKey(segmentIndex uint64) SegmentKey {
+	return SegmentKey{Disk: vdisk.ID(1 + segmentIndex)}
+}
+
+// writeCheckpoint logs the chunks directly, since writing terabytes would take hours.
+func (l *largeLog) writeCheckpoint(b *testing.B) {
+	e := openEngine(b, l, maxDefaultFileBytes)
+	e.files.slots = append(e.files.slots, make([]*logFile, int(l.firstDataSlot+l.dataFileCount)-len(e.files.slots))...)
+	for slot := uint32(firstIndexSlot); int(slot) < len(e.files.slots); slot++ {
+		file, err := l.Create(formatFileName(slot), maxDefaultFileBytes, false)
+		require.NoError(b, cmp.Or(err, file.Close()))
+		e.appendRecords(appendPagedSlotRecord(nil, slot, uint64(slot) >= l.firstDataSlot))
+	}
+	for segmentIndex := range l.chunkCount / largeSegmentChunks {
+		records := make([][]byte, largeSegmentChunks/8)
+		runInParallel(len(records), func(index int) {
+			data, entries := make([]byte, maxSetPageCount*pageBytes), make([]entry, 0, ChunkBlocks)
+			for offset := range uint64(8) {
+				chunkIndex := segmentIndex*largeSegmentChunks + 8*uint64(index) + offset
+				c := l.buildChunk(chunkIndex, l.listEntries(chunkIndex, entries), data)
+				records[index] = appendChunkRecord(records[index], recordChunkUpdate, getLargeLogKey(segmentIndex), &c)
+			}
+		})
+		for group := range slices.Chunk(records, 32) {
+			joined := slices.Concat(group...)
+			require.NoError(b, e.reserveSpace(0, len(joined), 1))
+			e.appendRecords(joined)
+			commitLog(b, e)
 		}
 	}
 	require.NoError(b, e.Close())
 }
 
-// BenchmarkLargeLog measures the restart, the memory and the descriptors of a log
-// with -stored-gib of data. It needs 1% of that as disk space and as memory.
-func BenchmarkLargeLog(b *testing.B) {
-	path := cmp.Or(*largeLogPath, b.TempDir())
-	if names, _ := os.ReadDir(path); len(names) == 0 {
-		start := time.Now()
-		writeLargeLog(b, path)
-		b.Logf("wrote the log in %s", time.Since(start))
-		runtime.GC()
+func (l *largeLog) drawBlock(random *rand.Rand) (SegmentKey, uint64) {
+	return getLargeLogKey(random.Uint64N(l.chunkCount / largeSegmentChunks)), random.Uint64N(largeSegmentChunks * ChunkBlocks)
+}
+
+// writeLongestTail leaves the most that a start can have to replay: overwrites in small
+// commits until the next checkpoint is due, and all of that checkpoint, without its superblock.
+func (l *largeLog) writeLongestTail(b *testing.B, e *Engine) {
+	random, write := rand.New(rand.NewPCG(1, 0)), Write{BlockCount: 1, Data: make([]byte, pageBytes), Checksums: []uint32{zeroChecksum}}
+	for sequence := uint64(1); !e.isCheckpointDue(); {
+		for range smallBatchPageCount / 2 {
+			var key SegmentKey
+			key, write.FirstBlock = l.drawBlock(random)
+			write.Version, sequence = newVersion(2, sequence), sequence+1
+			_, writeErr := e.Write(key, write)
+			_, settleErr := e.Settle(key, write.Version)
+			require.NoError(b, cmp.Or(writeErr, settleErr))
+		}
+		commitLog(b, e)
 	}
-	emptyHeapBytes := measureHeapBytes()
+	for !e.checkpoint.isRunning || len(e.checkpoint.remaining) > 0 {
+		_, err := e.advanceCheckpoint()
+		require.NoError(b, err)
+		commitLog(b, e)
+	}
+	require.NoError(b, e.Close())
+}
+
+// BenchmarkLargeLog measures the longest start of a log with -stored-gib of data, and its memory. It needs 0.1% of
+// that as disk space. The process's peak memory is valid only if an earlier run has filled -large-log.
+func BenchmarkLargeLog(b *testing.B) {
+	defer debug.SetGCPercent(debug.SetGCPercent(int(min(max(128<<10 / *storedGiB, 10), 100)))) // As the daemon does for a large index.
+	directory := openTestDirectory(b, cmp.Or(*largeLogPath, b.TempDir()))
+	openLog := func() (*largeLog, *Engine) {
+		l := newLargeLog(directory)
+		e, err := Open(l, Options{ReplayWorkerCount: 8})
+		require.NoError(b, err)
+		require.Zero(b, e.GetDamage())
+		return l, e
+	}
+	if names, _ := directory.List(); len(names) == 0 {
+		newLargeLog(directory).writeCheckpoint(b)
+		l, e := openLog()
+		l.writeLongestTail(b, e)
+	}
+	runtime.GC()
+	emptyHeapBytes, storedTiB := measureHeapBytes(), float64(*storedGiB)/1024
+	var l *largeLog
 	var e *Engine
 	for b.Loop() {
 		if e != nil {
 			require.NoError(b, e.Close())
 		}
-		e = openEngine(b, openTestDirectory(b, path), 0)
+		l, e = openLog()
 	}
 	defer e.Close()
 	require.EqualValues(b, *storedGiB<<30, e.GetStatistics().LiveBytes)
-	blocks, data := make([]Block, 1), allocateAligned(pageBytes)
-	for block := uint64(0); block < uint64(*storedGiB)*segmentBlockCount; block += 4099 {
-		e.Read(getLargeLogKey(int(block/segmentBlockCount)), block%segmentBlockCount, blocks, data)
+	const readCount = 20_000
+	random, blocks, data, readTime := rand.New(rand.NewPCG(2, 0)), make([]Block, 1), allocateAligned(pageBytes), time.Now()
+	for range readCount {
+		key, block := l.drawBlock(random)
+		e.Read(key, block, blocks, data)
 		require.Equal(b, BlockData, blocks[0].State)
 	}
-	descriptors, err := os.ReadDir("/proc/self/fd")
-	require.NoError(b, err)
-	b.ReportMetric(float64(len(descriptors)), "descriptors")
+	b.ReportMetric(float64(time.Since(readTime).Microseconds())/readCount, "µs/read")
+	var usage unix.Rusage
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	runtime.GC()
 	b.ReportMetric(float64(len(e.files.slots)), "files")
-	b.ReportMetric((measureHeapBytes()-emptyHeapBytes)/float64(*storedGiB<<20), "heap-MiB/GiB")
+	b.ReportMetric(float64(e.log.writtenPageCount)*pageBytes/(1<<30), "replayed-GiB")
+	b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)/storedTiB, "s/TiB")
+	b.ReportMetric((measureHeapBytes()-emptyHeapBytes)/(1<<30)/storedTiB, "heap-GiB/TiB")
+	b.ReportMetric(float64(usage.Maxrss)/(1<<20), "peak-GiB")
 }

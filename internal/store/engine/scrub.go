@@ -16,6 +16,8 @@ const (
 	maxScrubCount = 1024
 	// scrubSavePageCount is the most that a crash makes the scrub repeat.
 	scrubSavePageCount = 1024
+	// chargedDataPageCount of the data pages of a batch count as read, for reading ahead.
+	chargedDataPageCount = 16
 )
 
 type blockAddress struct {
@@ -28,7 +30,7 @@ type blockAddress struct {
 type scrubProgress struct {
 	mutex sync.Mutex
 	// missingBlocks has the blocks that Open found no file for. They go first.
-	missingBlocks []blockAddress
+	missingBlocks []missingVersion
 	// logCursor is the next batch, if its commit is at most lastCommit and not zero.
 	logCursor  logCursor
 	lastCommit uint64
@@ -50,7 +52,7 @@ type ScrubStep struct {
 	// Corrupt has versions of the segment Key.
 	Key     SegmentKey
 	Corrupt []CorruptBlock
-	// MetadataError describes damaged metadata. Maintain replaces it with a checkpoint.
+	// MetadataError describes damaged metadata. Maintain replaces it.
 	MetadataError error
 	// PageCount is the number of pages that were verified.
 	PageCount int
@@ -100,7 +102,7 @@ func (e *Engine) AdvanceScrub(maxCount int) ScrubStep {
 	if p.unsavedPageCount += result.VerifiedCount; p.unsavedPageCount >= scrubSavePageCount || len(p.remaining) == 0 {
 		e.saveScrubCursor()
 	}
-	return ScrubStep{Key: key, Corrupt: result.Corrupt, PageCount: result.VerifiedCount}
+	return ScrubStep{Key: key, Corrupt: result.Corrupt, MetadataError: result.IndexError, PageCount: result.VerifiedCount}
 }
 
 // saveScrubCursor adds the position of the pass to the open commit. On a full disk
@@ -139,7 +141,7 @@ func (e *Engine) scrubLog(maxCount int) (step ScrubStep) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	reader := e.newLogReader()
+	reader := e.newLogReader(1)
 	// A checkpoint frees the files before it, also while they are being read.
 	isNeeded := func() bool { return e.superblock.startCommit <= cursor.commit && cursor.commit <= e.scrub.lastCommit }
 	for step.MetadataError == nil && isNeeded() && step.PageCount < maxCount {
@@ -155,7 +157,7 @@ func (e *Engine) scrubLog(maxCount int) (step ScrubStep) {
 		switch {
 		case isIntact:
 			*cursor = b.getNextCursor()
-			step.PageCount += b.header.getPageCount() - max(0, int(b.header.dataPageCount)-smallBatchPageCount)
+			step.PageCount += b.header.getPageCount() - max(0, int(b.header.dataPageCount)-chargedDataPageCount)
 		case isResourceError(reader.readError):
 			return ScrubStep{PageCount: maxCount} // The next call repeats the batch.
 		case isNeeded():
@@ -194,7 +196,9 @@ func (e *Engine) ProbeRead() error {
 // I/O, but not under the engine's lock.
 func (e *Engine) Scrub(key SegmentKey, firstBlock uint64, maxCount int) ScrubResult {
 	e.mutex.Lock()
-	candidates, endBlock := e.index.selectScrubCandidates(e.getSegment(key), firstBlock, min(max(maxCount, 1), maxScrubCount))
+	maxCount = min(max(maxCount, 1), maxScrubCount)
+	candidates, endBlock, indexError := e.selectSettledCandidates(key, firstBlock, maxCount)
+	candidates, endBlock = e.index.addUnsettledCandidates(e.getSegment(key), candidates, firstBlock, endBlock, maxCount)
 	data := buffer.Get(len(candidates) * pageBytes)
 	defer data.Release()
 	read := PendingRead{blocks: make([]Block, len(candidates)), data: data.Bytes}
@@ -204,8 +208,8 @@ func (e *Engine) Scrub(key SegmentKey, firstBlock uint64, maxCount int) ScrubRes
 	e.locatePages(&read)
 	e.mutex.Unlock()
 
-	read.Finish()
-	result := ScrubResult{VerifiedCount: len(candidates), NextBlock: endBlock, IsDone: endBlock == MaxBlockCount}
+	e.finishInParallel(read)
+	result := ScrubResult{IndexError: indexError, VerifiedCount: len(candidates), NextBlock: endBlock, IsDone: endBlock == MaxBlockCount}
 	for i, block := range read.blocks {
 		if block.State == BlockCorrupt {
 			result.Corrupt = append(result.Corrupt, CorruptBlock{candidates[i].number, block.Version})
@@ -219,23 +223,48 @@ type scrubCandidate struct {
 	number uint64
 }
 
-// selectScrubCandidates returns the versions with data from firstBlock up to
-// endBlock. They are at most twice maxCount, unless one block has more.
-func (x *index) selectScrubCandidates(s *segment, firstBlock uint64, maxCount int) (candidates []scrubCandidate, endBlock uint64) {
-	endBlock = MaxBlockCount
-	offset, _ := s.searchChunks(firstBlock / ChunkBlocks)
-	for ; offset < len(s.chunks) && endBlock == MaxBlockCount; offset++ {
-		for block, stored := range x.iterateChunk(&s.chunks[offset]) {
-			if block < firstBlock || stored.location == zeroLocation {
-				continue
-			}
-			if len(candidates) == maxCount {
-				endBlock = block
-				break
-			}
-			candidates = append(candidates, scrubCandidate{newBlock(*stored, true), block})
+// selectSettledCandidates returns at most maxCount settled versions with data, which are all from
+// firstBlock up to endBlock. They are in one chunk, whose index pages it verifies with the first of them.
+func (e *Engine) selectSettledCandidates(key SegmentKey, firstBlock uint64, maxCount int) (candidates []scrubCandidate, endBlock uint64, indexError error) {
+	s := e.getSegment(key)
+	c := s.findNextChunk(firstBlock / ChunkBlocks)
+	for skippedCount := 0; c != nil && c.detail == nil && skippedCount < maxScrubCount; skippedCount++ {
+		c = s.findNextChunk(c.getEnd())
+	}
+	if c == nil {
+		return nil, MaxBlockCount, nil
+	}
+	reference, endBlock := chunkReference{s, c.index}, c.getEnd()*ChunkBlocks
+	if set := c.getPageSet(); set != nil && firstBlock <= c.getFirstBlock() {
+		var load pageLoad
+		load.addPages(reference, set, set.selectWithParity())
+		e.loadPages(&load, e.finishInParallel)
+		defer load.data.Release()
+		if pages := &load.sets[0]; pages.hasFailed {
+			return nil, endBlock, pages.getError()
+		} else if e.cache.addPages(pages); pages.isDamaged {
+			indexError = fmt.Errorf("an index page of chunk %d of segment %s is corrupt", reference.index, key)
 		}
 	}
+	err := e.visitChunk(key, uint64(reference.index), func(c *chunk, pages *loadedPages) {
+		if c == nil {
+			return
+		}
+		for stored := range c.iterateEntries(pages) {
+			if block := c.getBlock(stored.offset); len(candidates) == maxCount {
+				endBlock = block
+				return
+			} else if block >= firstBlock {
+				candidates = append(candidates, scrubCandidate{newBlock(stored, true), block})
+			}
+		}
+	})
+	return candidates, endBlock, cmp.Or(err, indexError)
+}
+
+// addUnsettledCandidates may lower endBlock, so that there are at most twice maxCount
+// candidates, unless one block has more.
+func (x *index) addUnsettledCandidates(s *segment, candidates []scrubCandidate, firstBlock, endBlock uint64, maxCount int) ([]scrubCandidate, uint64) {
 	for _, reference := range s.unsettled.order {
 		if node := x.nodes.get(reference); firstBlock <= node.block && node.block < endBlock {
 			if candidates = append(candidates, scrubCandidate{newBlock(node.entry, false), node.block}); len(candidates)%(2*maxCount) == 0 {

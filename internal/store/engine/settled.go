@@ -1,41 +1,30 @@
 package engine
 
 import (
-	"cmp"
 	"iter"
 	"slices"
+	"unsafe"
 
 	"drainless/internal/rpc/vdisk"
 )
 
-const (
-	leafBlocks  = 16
-	chunkLeaves = ChunkBlocks / leafBlocks
-)
+// A settled entry is buffered in memory, or paged: stored in an index page. A block has
+// a buffered version, which is its entry or else the zero range beneath it, and may have
+// a paged one. No mutation reads a page. See journal/decisions/paged-index.md.
 
-// leaf holds the settled versions with data of consecutive blocks. An entry with
-// the zero version is absent.
-type leaf [leafBlocks]entry
-
-// chunk holds the settled versions of ChunkBlocks blocks.
-type chunk struct {
-	index uint32
-	// base is the highest zero range that covers the whole chunk. It is the
-	// version of every block without an entry or a run, and lower than all of those.
-	base vdisk.Version
-	// digest is the sum over all blocks of blockWeights[offset]*hashVersion(version).
-	// Being linear, it is updated in constant time for one block or for base.
-	digest uint64
-	// detail is nil if every block has the version base.
-	detail *chunkDetail
-}
-
+// chunkDetail has the versions of a chunk that differ from its base.
 type chunkDetail struct {
-	// runs is ordered and has no overlaps. An entry is higher than the run beneath it.
-	runs   []zeroRun
-	leaves [chunkLeaves]uint32
-	// highest is at least the version of every run and entry.
+	// entries has the buffered entries, one for each offset in mask, in order.
+	entries []entry
+	// paged is nil if the chunk has no index pages.
+	paged *pageSet
+	// highest is at least the version of every run, entry and page.
 	highest vdisk.Version
+	// isMergeQueued is set while index.mergeQueue has the chunk.
+	isMergeQueued bool
+	// runs is ordered and has no overlaps. A buffered entry is higher than the run beneath it.
+	runs []zeroRun
+	mask blockMask
 }
 
 // ensureDetail prepares for a run or an entry with version.
@@ -49,218 +38,192 @@ func (c *chunk) ensureDetail(version vdisk.Version) *chunkDetail {
 	return c.detail
 }
 
-var blockWeights, totalWeight = computeWeights()
+// beginChange and endChange enclose every change to the size of a chunk's detail.
+// They keep the index's counters and queues current.
+func (x *index) beginChange(c *chunk) { x.addDetailUsage(c.detail, -1) }
 
-func computeWeights() (weights [ChunkBlocks]uint64, total uint64) {
-	for offset := range weights {
-		weights[offset] = mixBits(uint64(offset)+1) | 1
-		total += weights[offset]
+func (x *index) endChange(s *segment, c *chunk) {
+	d := c.detail
+	if d == nil || len(d.entries) == 0 && len(d.runs) == 0 && d.paged == nil {
+		c.detail = nil
+		return
 	}
-	return weights, total
-}
-
-// mixBits is a bijection that maps zero to zero.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
-}
-
-func hashVersion(version vdisk.Version) uint64 {
-	return mixBits(mixBits(uint64(version.Epoch)) + version.Sequence)
-}
-
-// searchChunks returns the offset in s.chunks of the first chunk at or after
-// chunkIndex, and whether it is that chunk.
-func (s *segment) searchChunks(chunkIndex uint64) (int, bool) {
-	if len(s.chunks) > 0 {
-		offset := chunkIndex - uint64(s.chunks[0].index)
-		if offset < uint64(len(s.chunks)) && uint64(s.chunks[offset].index) == chunkIndex {
-			return int(offset), true // No chunk before it is missing.
-		}
+	if x.files != nil && !d.isMergeQueued && d.getMergeWeight() >= x.minMergeWeight && !d.paged.isUnreadable() {
+		d.isMergeQueued, x.mergeQueue = true, append(x.mergeQueue, chunkReference{s, c.index})
 	}
-	return slices.BinarySearchFunc(s.chunks, chunkIndex, func(c chunk, chunkIndex uint64) int {
-		return cmp.Compare(uint64(c.index), chunkIndex)
-	})
-}
-
-func (s *segment) findChunk(chunkIndex uint64) *chunk {
-	if offset, isFound := s.searchChunks(chunkIndex); isFound {
-		return &s.chunks[offset]
+	if set := d.paged; x.files != nil && set != nil && !set.isResolveQueued && set.needsResolution() && (!set.isUnreadable() || set.current.isEmpty()) {
+		set.isResolveQueued, x.resolveQueue = true, append(x.resolveQueue, chunkReference{s, c.index})
 	}
-	return nil
+	x.addDetailUsage(d, 1)
 }
 
-// ensureChunks returns the chunks from first to last, and creates missing ones.
-func (x *index) ensureChunks(s *segment, first, last uint64) []chunk {
-	start, isFound := s.searchChunks(first)
-	if isFound && first == last {
-		return s.chunks[start : start+1]
+func (x *index) addDetailUsage(d *chunkDetail, sign int) {
+	if d == nil {
+		return
 	}
-	end, _ := s.searchChunks(last + 1)
-	chunkCount := int(last - first + 1)
-	if missingCount := chunkCount - (end - start); missingCount > 0 {
-		complete := make([]chunk, chunkCount)
-		for i := range complete {
-			complete[i].index = uint32(first) + uint32(i)
-		}
-		for _, existing := range s.chunks[start:end] {
-			complete[uint64(existing.index)-first] = existing
-		}
-		s.chunks = slices.Replace(s.chunks, start, end, complete...)
-		x.imageBytes += missingCount * chunkImageBytes
+	memoryBytes := unsafe.Sizeof(*d) + uintptr(cap(d.entries))*unsafe.Sizeof(entry{}) + uintptr(cap(d.runs))*unsafe.Sizeof(zeroRun{})
+	if set := d.paged; set != nil {
+		memoryBytes += unsafe.Sizeof(*set) + uintptr(cap(set.pages))*unsafe.Sizeof(entry{}) + uintptr(cap(set.moves))*unsafe.Sizeof(pageMove(0))
+		x.indexPageCount += sign * len(set.pages)
 	}
-	return s.chunks[start : start+chunkCount]
+	x.memoryBytes += sign * int(memoryBytes)
+	x.imageBytes += sign * d.getImageBytes()
+	if d.isMergeQueued {
+		x.queuedWeight += sign * d.getMergeWeight()
+	}
 }
 
-func (x *index) ensureChunk(s *segment, chunkIndex uint64) *chunk {
-	return &x.ensureChunks(s, chunkIndex, chunkIndex)[0]
+// getMergeWeight returns the memory that a merge would free, in entries.
+func (d *chunkDetail) getMergeWeight() int {
+	if d.paged == nil {
+		return len(d.entries)
+	}
+	return len(d.entries) + len(d.paged.moves)/movesPerEntry
 }
 
-// locateEntry returns the storage for the entry of block without reading it, or
-// nil if there is none. The chunk may be nil.
-func (x *index) locateEntry(c *chunk, block uint64) *entry {
+// findEntry returns the buffered entry at offset without reading it, or nil. The chunk may be nil.
+func (c *chunk) findEntry(offset uint16) *entry {
 	if c == nil || c.detail == nil {
 		return nil
 	}
-	reference := c.detail.leaves[block%ChunkBlocks/leafBlocks]
-	if reference == 0 {
-		return nil
-	}
-	return &x.leaves.get(reference)[block%leafBlocks]
-}
-
-// findEntry returns the entry of block, or nil. The chunk may be nil.
-func (x *index) findEntry(c *chunk, block uint64) *entry {
-	if stored := x.locateEntry(c, block); stored != nil && !isZeroVersion(stored.version) {
-		return stored
+	switch d := c.detail; {
+	case len(d.entries) == ChunkBlocks:
+		return &d.entries[offset]
+	case d.mask.hasOffset(offset):
+		return &d.entries[d.mask.countBelow(offset)]
 	}
 	return nil
 }
 
-// getSettled returns the settled version of block. The chunk may be nil.
-func (x *index) getSettled(c *chunk, block uint64) entry {
-	if stored := x.findEntry(c, block); stored != nil {
+// getBuffered returns the buffered version at offset. The chunk may be nil.
+func (c *chunk) getBuffered(offset uint16) entry {
+	if stored := c.findEntry(offset); stored != nil {
 		return *stored
 	}
 	if c == nil {
 		return entry{}
 	}
-	return entry{version: c.getZeroRun(uint16(block % ChunkBlocks)).version}
+	return entry{version: c.getZeroRun(offset).version}
 }
 
-// iterateChunk yields the entries of a chunk, in the order of their blocks.
-func (x *index) iterateChunk(c *chunk) iter.Seq2[uint64, *entry] {
-	return func(yield func(uint64, *entry) bool) {
+// replaces reports whether e wins against an earlier version of its block. Of equal
+// versions a zero range wins, and data always wins against a lost version.
+func (e *entry) replaces(previous *entry) bool {
+	if order := e.version.Compare(previous.version); order != 0 {
+		return order > 0
+	}
+	return e.location == zeroLocation || previous.location == lostLocation || e.isReplacement && previous.location.hasPage() && e.location.hasPage()
+}
+
+// putSettled stores an entry if it replaces the buffered version. The loser's page is released.
+func (x *index) putSettled(s *segment, block uint64, stored entry, isReplacement bool) {
+	c, offset := x.ensureChunk(s, block/ChunkBlocks), getOffset(block)
+	stored.offset, stored.isReplacement = offset, isReplacement
+	previous := c.getBuffered(offset)
+	if !stored.replaces(&previous) {
+		x.releasePage(s, block, stored.location)
+		return
+	}
+	if previous.location == zeroLocation || c.isPaged(offset) {
+		x.beginChange(c)
+		defer x.endChange(s, c)
+	}
+	if x.challengePaged(s, c, offset, &stored) {
+		c.digest += blockWeights[offset] * (hashVersion(stored.version) - hashVersion(previous.version))
+	}
+	if d := c.ensureDetail(stored.version); previous.location == zeroLocation {
+		d.mask.addOffset(offset)
+		d.entries = insertCompactly(d.entries, d.mask.countBelow(offset), stored)
+	} else {
+		*c.findEntry(offset) = stored
+	}
+	x.releasePage(s, block, previous.location)
+}
+
+// insertCompactly is slices.Insert for the lists that make up most of the index's memory.
+// It grows the short ones by a quarter, and none beyond one element per block of a chunk.
+func insertCompactly[T any](values []T, position int, value T) []T {
+	if len(values) == cap(values) {
+		addedCount := len(values)/4 + 2
+		if position == len(values) && position >= 2*defaultMergeWeight {
+			addedCount = position // Sequential writes are about to fill the chunk.
+		}
+		values = append(make([]T, 0, min(len(values)+addedCount, ChunkBlocks)), values...)
+	}
+	return slices.Insert(values, position, value)
+}
+
+// dropEntries removes buffered entries and releases their pages. It requires beginChange.
+func (x *index) dropEntries(s *segment, c *chunk, isDropped func(entry) bool) {
+	c.detail.entries = slices.DeleteFunc(c.detail.entries, func(stored entry) bool {
+		if !isDropped(stored) {
+			return false
+		}
+		if !c.isPaged(stored.offset) {
+			c.digest += blockWeights[stored.offset] * (hashVersion(c.getZeroRun(stored.offset).version) - hashVersion(stored.version))
+		}
+		c.detail.mask.removeOffset(stored.offset)
+		x.releasePage(s, c.getBlock(stored.offset), stored.location)
+		return true
+	})
+}
+
+// eraseSettled drops the buffered entry of block if isErased accepts its version.
+func (x *index) eraseSettled(s *segment, block uint64, isErased func(vdisk.Version) bool) {
+	if stored := s.findChunk(block / ChunkBlocks).findEntry(getOffset(block)); stored != nil && isErased(stored.version) {
+		c := x.ensureChunk(s, block/ChunkBlocks)
+		x.beginChange(c)
+		x.dropEntries(s, c, func(stored entry) bool { return stored.offset == getOffset(block) })
+		x.endChange(s, c)
+	}
+}
+
+// countEntries returns the number of blocks from offset start to before end that have a
+// buffered or a paged entry. The chunk may be nil.
+func (c *chunk) countEntries(start, end uint16) int {
+	if c == nil || c.detail == nil {
+		return 0
+	}
+	mask := c.getEntryMask()
+	return mask.countBelow(end) - mask.countBelow(start)
+}
+
+func (c *chunk) getEntryMask() blockMask {
+	mask := c.detail.mask
+	if set := c.detail.paged; set != nil {
+		for i, word := range set.current {
+			mask[i] |= word
+		}
+	}
+	return mask
+}
+
+// iterateEntries yields the settled versions that are no zero range, in the order of
+// their blocks. pages has all index pages of the chunk, or is nil to leave the paged versions out.
+func (c *chunk) iterateEntries(pages *loadedPages) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
 		if c.detail == nil {
 			return
 		}
-		for leafIndex, reference := range c.detail.leaves {
-			if reference == 0 {
-				continue
-			}
-			entries := x.leaves.get(reference)
-			firstBlock := c.getFirstBlock() + uint64(leafIndex)*leafBlocks
-			for i := range entries {
-				if !isZeroVersion(entries[i].version) && !yield(firstBlock+uint64(i), &entries[i]) {
-					return
+		mask := c.getEntryMask()
+		for offset := range mask.iterateOffsets() {
+			stored := c.getBuffered(offset)
+			if pages != nil && c.isPaged(offset) {
+				if paged := pages.getEntry(offset); !stored.replaces(&paged) {
+					stored = paged
 				}
 			}
+			if stored.location != zeroLocation && !yield(stored) {
+				return
+			}
 		}
 	}
 }
 
-// putSettled stores an entry unless the block has a higher version, or the same
-// one and isReplacement is false. Data always wins against a lost version. The
-// loser's page is released.
-func (x *index) putSettled(s *segment, block uint64, stored entry, isReplacement bool) {
-	x.putChunkEntry(x.ensureChunk(s, block/ChunkBlocks), block, stored, isReplacement)
-}
-
-func (x *index) putChunkEntry(c *chunk, block uint64, stored entry, isReplacement bool) {
-	previous := x.getSettled(c, block)
-	order := stored.version.Compare(previous.version)
-	isReplacement = previous.location == lostLocation || isReplacement && previous.location.hasPage() && stored.location.hasPage()
-	if order < 0 || order == 0 && !isReplacement {
-		x.releasePage(stored.location)
-		return
-	}
-	reference := &c.ensureDetail(stored.version).leaves[block%ChunkBlocks/leafBlocks]
-	if *reference == 0 {
-		*reference = x.leaves.allocate(leaf{})
-	}
-	x.leaves.get(*reference)[block%leafBlocks] = stored
-	if previous.location == zeroLocation {
-		x.imageBytes += entryImageBytes
-	}
-	c.digest += blockWeights[block%ChunkBlocks] * (hashVersion(stored.version) - hashVersion(previous.version))
-	x.releasePage(previous.location)
-}
-
-// resetChunk makes base the version of every block.
-func (x *index) resetChunk(c *chunk, base vdisk.Version) {
-	if c.detail != nil {
-		for _, stored := range x.iterateChunk(c) {
-			x.clearEntry(stored)
-		}
-		x.setRuns(c, nil)
-		x.freeEmptyLeaves(c, 0, ChunkBlocks)
-	}
-	c.base, c.digest = base, totalWeight*hashVersion(base)
-}
-
-func (x *index) dropEntry(c *chunk, block uint64, stored *entry) {
-	offset := uint16(block % ChunkBlocks)
-	c.digest += blockWeights[offset] * (hashVersion(c.getZeroRun(offset).version) - hashVersion(stored.version))
-	x.clearEntry(stored)
-}
-
-func (x *index) clearEntry(stored *entry) {
-	x.releasePage(stored.location)
-	x.imageBytes -= entryImageBytes
-	*stored = entry{}
-}
-
-// freeEmptyLeaves checks the leaves of the blocks from offset start to before end.
-// The chunk must have a detail.
-func (x *index) freeEmptyLeaves(c *chunk, start, end uint16) {
-	references := c.detail.leaves[start/leafBlocks : (end+leafBlocks-1)/leafBlocks]
-	for i, reference := range references {
-		if reference != 0 && *x.leaves.get(reference) == (leaf{}) {
-			x.leaves.free(reference)
-			references[i] = 0
-		}
-	}
-	if len(c.detail.runs) == 0 && c.detail.leaves == [chunkLeaves]uint32{} {
-		c.detail = nil
-	}
-}
-
-// eraseSettled serves applyMutations.
-func (x *index) eraseSettled(s *segment, block uint64, isErased func(vdisk.Version) bool) {
-	c := s.findChunk(block / ChunkBlocks)
-	if stored := x.findEntry(c, block); stored != nil && isErased(stored.version) {
-		x.dropEntry(c, block, stored)
-		x.freeEmptyLeaves(c, 0, ChunkBlocks)
-	}
-}
-
-// countLeafBlocks returns the number of blocks that the chunk's leaves cover.
-func (c *chunk) countLeafBlocks() (blockCount int) {
-	if c.detail == nil {
-		return 0
-	}
-	for _, reference := range c.detail.leaves {
-		if reference != 0 {
-			blockCount += leafBlocks
-		}
-	}
-	return blockCount
-}
-
-func (x *index) listSettled(c *chunk) []Extent {
+// listExtents returns the settled versions. The chunk's count must be 1.
+func (c *chunk) listExtents(pages *loadedPages) []Extent {
 	// Growing the list step by step would take most of the hold on the engine's mutex.
-	extents := slices.Grow([]Extent(nil), c.countLeafBlocks())
+	extents := slices.Grow([]Extent(nil), c.countEntries(0, ChunkBlocks))
 	var next uint16
 	appendZeros := func(end uint16) {
 		for next < end {
@@ -271,9 +234,9 @@ func (x *index) listSettled(c *chunk) []Extent {
 			next = run.end
 		}
 	}
-	for block, stored := range x.iterateChunk(c) {
-		appendZeros(uint16(block % ChunkBlocks))
-		extents = appendExtent(extents, Extent{stored.version, block, 1, false})
+	for stored := range c.iterateEntries(pages) {
+		appendZeros(stored.offset)
+		extents = appendExtent(extents, Extent{stored.version, c.getBlock(stored.offset), 1, false})
 		next++
 	}
 	appendZeros(ChunkBlocks)

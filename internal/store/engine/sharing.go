@@ -72,31 +72,38 @@ func (x *index) locateSharedPages(s *segment, firstBlock uint64, versions []vdis
 	return locations, pageCount
 }
 
-// sharePage adds a reference to a live page, for another version of its block.
-func (t *fileTable) sharePage(l location) {
-	if t.extraReferenceCounts == nil {
-		t.extraReferenceCounts = map[location]int{}
+// sharePage adds a reference to a live page, for another version of its block. No index page refers to a shared page.
+func (x *index) sharePage(l location) {
+	if x.extraReferenceCounts == nil {
+		x.extraReferenceCounts = map[location]int{}
 	}
-	t.extraReferenceCounts[l]++
+	x.extraReferenceCounts[l]++
 }
 
 // dropExtraReference returns false if the page has only one reference.
-func (t *fileTable) dropExtraReference(l location) bool {
-	extraCount := t.extraReferenceCounts[l]
+func (x *index) dropExtraReference(l location) bool {
+	extraCount := x.extraReferenceCounts[l]
 	if extraCount == 1 {
-		delete(t.extraReferenceCounts, l)
+		delete(x.extraReferenceCounts, l)
 	} else if extraCount > 1 {
-		t.extraReferenceCounts[l]--
+		x.extraReferenceCounts[l]--
 	}
 	return extraCount > 0
 }
 
-// moveEntries changes the location of every version of block on the page from, which it releases. It returns their number.
-func (x *index) moveEntries(s *segment, block uint64, from, to location) (entryCount int) {
+// isExtraReference reports whether node shares its page with the entry that findPageEntry returns.
+func (x *index) isExtraReference(s *segment, node *unsettledNode) bool {
+	return node.location.hasPage() && x.findPageEntry(s, node.block, node.location) != &node.entry
+}
+
+// moveEntries changes the location of every entry in memory that block has at from, and reports whether there was one.
+func (x *index) moveEntries(s *segment, block uint64, from, to location) (isFound bool) {
 	for stored := x.findPageEntry(s, block, from); stored != nil && from != to; stored = x.findPageEntry(s, block, from) {
-		stored.location = to
-		x.releasePage(from)
-		entryCount++
+		stored.location, isFound = to, true
+		if x.dropExtraReference(from) && to.hasPage() {
+			x.sharePage(to)
+		}
 	}
-	return entryCount
+	s.hasLostVersions = s.hasLostVersions || to == lostLocation
+	return isFound
 }

@@ -62,7 +62,7 @@ func TestSharedPagesSurviveCompactionAndRestart(t *testing.T) {
 		require.NoError(t, err)
 		requireVersionData(t, l.Engine, kept, write.Data)
 		require.EqualValues(t, blockCount*pageBytes, l.GetLiveBytes(recoveredKey))
-		require.Empty(t, l.files.extraReferenceCounts)
+		require.Empty(t, l.index.extraReferenceCounts)
 	}
 }
 

@@ -60,6 +60,8 @@ const (
 
 // space is the state of the limits. It is guarded by the engine's mutex.
 type space struct {
+	// capacityFileCount includes the fixed reserve, and capacityBytes does not.
+	capacityFileCount                     int
 	capacityBytes                         uint64
 	refusedWriteCount, refusedRepairCount uint64
 	// allowanceStartBytes is the smallest size of a checkpoint since a zero range
@@ -70,13 +72,14 @@ type space struct {
 // updateCapacity takes the result of FileSystem.GetAvailableBytes.
 func (e *Engine) updateCapacity(availableBytes uint64) {
 	fileBytes := uint64(e.files.getFileBytes())
-	fileCount := min(uint64(e.files.getFileCount())+availableBytes/fileBytes, uint64(e.files.getMaxSlotCount()))
+	fileCount := min(uint64(e.files.getFileCount())+availableBytes/fileBytes, maxSlotCount)
+	e.space.capacityFileCount = int(fileCount)
 	// The files that the log and compaction are filling are half empty on average.
 	e.space.capacityBytes = (fileCount - min(fileCount, fixedReserveFileCount+1)) * fileBytes
 }
 
 func (e *Engine) getUsedBytes() uint64 {
-	return uint64(e.files.livePageCount)*pageBytes + checkpointCopyCount*uint64(e.index.getCheckpointBytes())
+	return uint64(e.index.livePageCount+e.index.indexPageCount)*pageBytes + checkpointCopyCount*uint64(e.index.getCheckpointBytes())
 }
 
 func (e *Engine) isWithinLimit(addedBytes int, limitPercent uint64) bool {
@@ -166,10 +169,7 @@ func (e *Engine) checkDataLimit(s *segment, write *Write) error {
 // index would take the space of overwrites. Small ranges have an allowance above the limit, so
 // that a guest's trim gets past its empty ranges on a node that is full for another reason.
 func (e *Engine) checkZeroLimit(s *segment, write *Write) error {
-	first, last := write.getExtent().getChunkRange()
-	start, _ := s.searchChunks(first)
-	end, _ := s.searchChunks(last + 1)
-	addedBytes := checkpointCopyCount * chunkImageBytes * (int(last-first+1) - (end - start))
+	addedBytes := checkpointCopyCount * chunkImageBytes * s.countAddedChunks(write.getExtent())
 	if e.isWithinLimit(addedBytes, discardLimitPercent) {
 		e.space.allowanceStartBytes = 0
 		return nil
@@ -178,7 +178,7 @@ func (e *Engine) checkZeroLimit(s *segment, write *Write) error {
 	e.space.allowanceStartBytes = min(cmp.Or(e.space.allowanceStartBytes, checkpointBytes), checkpointBytes)
 	grownBytes := checkpointCopyCount * uint64(checkpointBytes-e.space.allowanceStartBytes)
 	if addedBytes <= pageBytes && 100*grownBytes < zeroAllowancePercent*e.space.capacityBytes || write.Purpose == PurposeRecovery ||
-		e.index.countStoredBlocks(s, write.getExtent(), 1) > 0 ||
+		s.countStoredBlocks(write.getExtent(), 1) > 0 ||
 		e.index.isOffsetByDiscards(s, &Write{Version: write.Version, BlockCount: uint32(1 + addedBytes/pageBytes), Purpose: write.Purpose}) {
 		return nil
 	}
@@ -207,7 +207,7 @@ func (x *index) countNewBlocks(s *segment, extent Extent) (blockCount int) {
 
 // hasData reports whether any version of block has a page. A lost version has none.
 func (x *index) hasData(s *segment, block uint64) bool {
-	if settled := x.findEntry(s.findChunk(block/ChunkBlocks), block); settled != nil && settled.location.hasPage() {
+	if c := s.findChunk(block / ChunkBlocks); c.isPaged(getOffset(block)) || c.getBuffered(getOffset(block)).location.hasPage() {
 		return true
 	}
 	for node := range x.iterateVersions(s, block) {
@@ -236,27 +236,37 @@ func (x *index) isOffsetByDiscards(s *segment, write *Write) bool {
 	blockCount := x.countBacklog(s, zeros[len(zeros)-1].Version) + int(write.BlockCount)
 	for _, zero := range zeros {
 		if write.Version.Less(zero.Version) {
-			blockCount -= x.countStoredBlocks(s, zero, blockCount)
+			blockCount -= s.countStoredBlocks(zero, blockCount)
 		}
 	}
 	return blockCount <= 0
 }
 
 // countStoredBlocks returns the number of settled entries in extent. It stops in the chunk that reaches enoughCount.
-func (x *index) countStoredBlocks(s *segment, extent Extent, enoughCount int) (blockCount int) {
-	first, last := extent.getChunkRange()
-	start, _ := s.searchChunks(first)
-	end, _ := s.searchChunks(last + 1)
-	for offset := start; offset < end && blockCount < enoughCount; offset++ {
-		c := &s.chunks[offset]
-		if c.countLeafBlocks() == 0 {
+func (s *segment) countStoredBlocks(extent Extent, enoughCount int) (blockCount int) {
+	for c := range s.iterateChunks(extent.getChunkRange()) {
+		if c.detail == nil {
 			continue
 		}
-		for block := max(c.getFirstBlock(), extent.FirstBlock); block < min(c.getFirstBlock()+ChunkBlocks, extent.getEnd()); block++ {
-			if x.findEntry(c, block) != nil {
-				blockCount++
-			}
+		if blockCount += c.countEntries(c.clipExtent(extent)); blockCount >= enoughCount {
+			break
 		}
 	}
 	return blockCount
+}
+
+// countAddedChunks returns the number of chunk records that a zero range adds, apart from the splits at its ends.
+func (s *segment) countAddedChunks(extent Extent) (chunkCount int) {
+	first, end := extent.getChunkRange()
+	addGap := func(gapEnd uint64) {
+		if first < gapEnd {
+			chunkCount += int((gapEnd-1)/DigestFanout - first/DigestFanout + 1)
+		}
+	}
+	for c := range s.iterateChunks(first, end) {
+		addGap(uint64(c.index))
+		first = c.getEnd()
+	}
+	addGap(end)
+	return chunkCount
 }

@@ -160,14 +160,16 @@ func TestSlackEndsBeforeWritersWait(t *testing.T) {
 	// Files are created in time, but nothing is compacted.
 	hasPartialSlack := false
 	for sequence := uint64(blockCount + 1); e.GetHeadroomRatio() > 0; sequence++ {
-		require.Less(t, e.files.inUseCount, e.getMaxFileCount())
+		_, limit := e.getFileCountLimits()
+		require.Less(t, e.files.inUseCount, limit)
 		hasPartialSlack = hasPartialSlack || e.GetHeadroomRatio() < 1
 		writeBlock(t, e, sequence%blockCount, sequence)
 		settleSequence(t, e, sequence)
 		require.NoError(t, e.files.ensureFreeFiles(e.getFreeFileTarget()))
 	}
 	require.True(t, hasPartialSlack)
-	require.Greater(t, e.files.inUseCount, e.getTargetFileCount())
+	target, _ := e.getFileCountLimits()
+	require.Greater(t, e.files.inUseCount, target)
 	runUntilIdle(t, e)
 	require.InDelta(t, 1, e.GetHeadroomRatio(), 0)
 }

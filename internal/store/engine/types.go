@@ -30,6 +30,8 @@ var (
 	// ErrCorruptLog reports that Open found no commit that it can use, or records
 	// that are invalid despite their checksum.
 	ErrCorruptLog = errors.New("log is corrupt")
+	// ErrIndexUnavailable reports that the index pages of a chunk could not be read or restored.
+	ErrIndexUnavailable = errors.New("index pages are corrupt or unreadable")
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -102,8 +104,8 @@ const (
 	// BlockCorrupt is a block whose data is unreadable or fails its checksum.
 	// Its Version and Checksum are still correct.
 	BlockCorrupt
-	// BlockUnavailable is a block that could not be read for lack of memory or
-	// descriptors, which says nothing about its data.
+	// BlockUnavailable is a block that could not be read for lack of memory, descriptors or its
+	// index page. That says nothing about its data, and its Version may be too low.
 	BlockUnavailable
 )
 
@@ -120,9 +122,9 @@ type Block struct {
 
 	// isLoaded is set in the first block of a run that a ReadQueue has read.
 	isLoaded bool
-	// file and page locate the data between BeginRead and Finish.
+	// file and page locate the data between BeginRead and Finish. Until locatePage, page is a location.
 	file *logFile
-	page uint32
+	page uint64
 }
 
 // View selects which version of each block a read returns.
@@ -159,6 +161,8 @@ type CorruptBlock struct {
 // ScrubResult is the outcome of one call of Scrub.
 type ScrubResult struct {
 	Corrupt []CorruptBlock
+	// IndexError describes damaged index pages.
+	IndexError error
 	// VerifiedCount is the number of stored versions that were read.
 	VerifiedCount int
 	// NextBlock is the firstBlock of the next call, unless IsDone.

@@ -12,6 +12,9 @@ import (
 // up its memory.
 const maxIdleUnsettledCapacity = 8192
 
+// settleStepBlockCount scattered versions take about two milliseconds to settle.
+const settleStepBlockCount = 2048
+
 // unsettledNode is one unsettled version of a block with data.
 type unsettledNode struct {
 	entry
@@ -64,7 +67,7 @@ func (x *index) putUnsettled(s *segment, block uint64, stored entry) {
 	offset, isFound := x.searchOrder(set.order, stored.version, block)
 	if isFound {
 		if node := x.nodes.get(set.order[offset]); stored.location.hasPage() {
-			x.releasePage(node.location)
+			x.releasePage(s, block, node.location)
 			node.entry = stored
 		}
 		return
@@ -82,8 +85,7 @@ func (x *index) putUnsettledZero(s *segment, extent Extent) {
 		s.unsettled.zeros = slices.Insert(s.unsettled.zeros, offset, extent)
 		x.imageBytes += writeRecordBytes
 		// The index grows now, while the write can be refused. Settling it cannot.
-		first, last := extent.getChunkRange()
-		x.ensureChunks(s, first, last)
+		x.ensureExtentChunks(s, extent, func(*chunk) {})
 	}
 }
 
@@ -104,6 +106,16 @@ func (x *index) removeNode(set *unsettledSet, reference uint32) unsettledNode {
 	}
 	x.nodes.free(reference)
 	return node
+}
+
+// selectNextWatermark returns the next step toward watermark.
+func (x *index) selectNextWatermark(s *segment, watermark vdisk.Version) vdisk.Version {
+	if order := s.unsettled.order; len(order) > settleStepBlockCount {
+		if version := x.nodes.get(order[settleStepBlockCount-1]).version; version.Epoch == watermark.Epoch && version.Less(watermark) {
+			return version
+		}
+	}
+	return watermark
 }
 
 // settle raises the watermark and folds the versions at or below it.
@@ -147,7 +159,8 @@ func (x *index) dropNodes(s *segment, isDropped func(*unsettledNode) bool) {
 		if !isDropped(x.nodes.get(reference)) {
 			return false
 		}
-		x.releasePage(x.removeNode(set, reference).location)
+		node := x.removeNode(set, reference)
+		x.releasePage(s, node.block, node.location)
 		return true
 	})
 }

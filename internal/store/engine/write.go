@@ -102,9 +102,10 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, equalV
 		stored := entry{version: write.Version, checksum: checksum}
 		if sharedCount > 0 && sharedPages[i].hasPage() {
 			stored.location = sharedPages[i]
-			e.files.sharePage(stored.location)
+			e.index.sharePage(stored.location)
 		} else {
 			stored.location = e.log.appendPage(getPage(write.Data, i), checksum, s.getOwner(block), copier)
+			e.index.addLivePages(s, 1)
 		}
 		record = appendBlockReference(record, stored)
 		e.index.putBlock(s, block, stored, isSettled)

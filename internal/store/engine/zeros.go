@@ -14,8 +14,6 @@ type zeroRun struct {
 	start, end uint16
 }
 
-func (c *chunk) getFirstBlock() uint64 { return uint64(c.index) * ChunkBlocks }
-
 func (c *chunk) getExtent(run zeroRun) Extent {
 	return Extent{run.version, c.getFirstBlock() + uint64(run.start), uint32(run.end - run.start), true}
 }
@@ -47,56 +45,64 @@ func (c *chunk) getZeroRun(offset uint16) zeroRun {
 	}
 }
 
-func (e Extent) getChunkRange() (first, last uint64) {
-	return e.FirstBlock / ChunkBlocks, (e.getEnd() - 1) / ChunkBlocks
+// getChunkRange returns the indexes of the chunks that the extent touches.
+func (e Extent) getChunkRange() (first, end uint64) {
+	return e.FirstBlock / ChunkBlocks, (e.getEnd()-1)/ChunkBlocks + 1
 }
 
-// putSettledZero stores a zero range, in constant memory per chunk.
-func (x *index) putSettledZero(s *segment, extent Extent) {
-	first, last := extent.getChunkRange()
-	chunks := x.ensureChunks(s, first, last)
-	for i := range chunks {
-		c := &chunks[i]
-		start, end := max(c.getFirstBlock(), extent.FirstBlock), min(c.getFirstBlock()+ChunkBlocks, extent.getEnd())
-		x.putZeroRun(c, zeroRun{extent.Version, uint16(start - c.getFirstBlock()), uint16(end - c.getFirstBlock())})
+// clipExtent returns the offsets of the chunk's blocks that extent covers.
+func (c *chunk) clipExtent(extent Extent) (start, end uint16) {
+	first := c.getFirstBlock()
+	return uint16(max(first, extent.FirstBlock) - first), uint16(min(ChunkBlocks, extent.getEnd()-first))
+}
+
+// ensureExtentChunks is ensureChunks for a zero range. A chunk that it covers in part has a count of 1.
+func (x *index) ensureExtentChunks(s *segment, extent Extent, change func(*chunk)) {
+	for _, block := range [...]uint64{extent.FirstBlock, extent.getEnd()} {
+		if getOffset(block) != 0 {
+			x.ensureChunk(s, block/ChunkBlocks)
+		}
 	}
+	first, end := extent.getChunkRange()
+	x.ensureChunks(s, first, end, change)
 }
 
-func (x *index) putZeroRun(c *chunk, run zeroRun) {
+// putSettledZero stores a zero range, in constant memory per group.
+func (x *index) putSettledZero(s *segment, extent Extent) {
+	x.ensureExtentChunks(s, extent, func(c *chunk) {
+		start, end := c.clipExtent(extent)
+		x.putZeroRun(s, c, zeroRun{extent.Version, start, end})
+	})
+}
+
+func (x *index) putZeroRun(s *segment, c *chunk, run zeroRun) {
 	isWholeChunk, hash := run.end-run.start == ChunkBlocks, hashVersion(run.version)
 	if !c.base.Less(run.version) {
 		return
 	}
-	if isWholeChunk && c.detail != nil && x.files != nil && !run.version.Less(c.detail.highest) {
-		if x.droppedBlockCount += ChunkBlocks; x.droppedBlockCount > deletionStepBlockCount {
-			x.detached, c.detail = append(x.detached, chunk{detail: c.detail}), nil
+	x.beginChange(c)
+	defer x.endChange(s, c)
+	if isWholeChunk && (c.detail == nil || !run.version.Less(c.detail.highest)) {
+		if c.detail != nil {
+			x.clearChunk(s, c)
 		}
-	}
-	if isWholeChunk && c.detail == nil {
 		c.base, c.digest = run.version, totalWeight*hash
 		return
 	}
-	c.ensureDetail(run.version)
-	for offset := uint64(run.start); offset < uint64(run.end); offset++ {
-		if stored := x.findEntry(c, offset); stored != nil && !run.version.Less(stored.version) {
-			x.dropEntry(c, offset, stored)
-		}
-		if previous := x.getSettled(c, offset).version; previous.Less(run.version) {
+	d := c.ensureDetail(run.version)
+	x.dropEntries(s, c, func(stored entry) bool {
+		return run.start <= stored.offset && stored.offset < run.end && !run.version.Less(stored.version)
+	})
+	for offset := run.start; offset < run.end; offset++ {
+		if previous := c.getBuffered(offset).version; previous.Less(run.version) && x.challengePaged(s, c, offset, &entry{version: run.version}) {
 			c.digest += blockWeights[offset] * (hash - hashVersion(previous))
 		}
 	}
 	if isWholeChunk {
-		c.base = run.version
-		x.setRuns(c, slices.DeleteFunc(c.listRuns(), func(other zeroRun) bool { return !run.version.Less(other.version) }))
+		c.base, d.runs = run.version, slices.DeleteFunc(d.runs, func(other zeroRun) bool { return !run.version.Less(other.version) })
 	} else {
-		x.setRuns(c, c.mergeRun(run))
+		d.runs = c.mergeRun(run)
 	}
-	x.freeEmptyLeaves(c, run.start, run.end)
-}
-
-func (x *index) setRuns(c *chunk, runs []zeroRun) {
-	x.imageBytes += (len(runs) - len(c.listRuns())) * writeRecordBytes
-	c.detail.runs = runs
 }
 
 // mergeRun returns the chunk's runs with added wherever its version is the highest.

@@ -38,6 +38,6 @@ func TestUnalignedZeroRangesCostNothingPerBlock(t *testing.T) {
 		writeExtent(t, e, Extent{newVersion(1, index+1), index * rangeBlocks, rangeBlocks, true})
 	}
 	settleSequence(t, e, rangeCount)
-	require.Zero(t, e.index.leaves.usedCount)
+	require.Less(t, e.index.memoryBytes, 150*rangeCount)
 	require.Less(t, e.index.getCheckpointBytes(), 70*rangeCount)
 }

@@ -79,7 +79,10 @@ func (s *segment) loadLostVersions() {
 
 // pruneCorrupt forgets the versions that were overwritten or voided.
 func (s *segment) pruneCorrupt() {
-	maps.DeleteFunc(s.corrupt, func(damaged blockVersion, _ bool) bool { return !s.hasVersion(damaged) })
+	maps.DeleteFunc(s.corrupt, func(damaged blockVersion, _ bool) bool {
+		stored := s.node.readExactVersion(s.key, damaged, nil)
+		return stored.Version != damaged.version && stored.State != engine.BlockUnavailable
+	})
 	maps.DeleteFunc(s.search.olderVoters, func(damaged blockVersion, p *pair) bool { return !s.corrupt[damaged] || !p.isCurrent() })
 }
 

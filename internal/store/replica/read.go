@@ -132,13 +132,13 @@ func (s *segment) reportCorruptBlocks(firstBlock uint64, blocks []engine.Block) 
 	return nil
 }
 
-// checkReadErrors returns a reason if the read of a block has returned an error. If the
-// disk is not its cause, it also makes the reply a refusal, so that the request is repeated.
+// checkReadErrors returns a reason if the read of a block has returned an error. If that
+// says nothing about the block's data, it also makes the reply a refusal, so that the request is repeated.
 func checkReadErrors(reply *wire.Message, blocks []engine.Block) (reason string) {
 	for index := range blocks {
 		if blocks[index].State == engine.BlockUnavailable {
 			reply.Status = wire.StatusUnavailable
-			return "the node lacks the memory or the descriptors for a read"
+			return "the node lacks the memory, the descriptors or the index pages for a read"
 		}
 		if blocks[index].IsUnreadable {
 			reason = readErrorReason
@@ -161,7 +161,7 @@ func convertBlocks(blocks []engine.Block) wire.BlockTable {
 	return table
 }
 
-// readVersion returns the version that view selects for one block, without I/O.
+// readVersion returns the version that view selects for one block, or a lower one if its index page is unavailable.
 func (s *segment) readVersion(view engine.View, block uint64) vdisk.Version {
 	var blocks [1]engine.Block
 	s.node.engine.BeginRead(s.key, view, block, blocks[:], nil)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
 
@@ -39,6 +40,8 @@ type repairer struct {
 	lastRequestID uint64
 	// watched has the segments whose health can change with time alone.
 	watched []*segment
+	// unreadableChunks has those whose repair has been scheduled.
+	unreadableChunks map[engine.UnreadableChunk]bool
 }
 
 func (r *repairer) initialize(n *Node) {
@@ -63,6 +66,7 @@ func (r *repairer) tick(now time.Duration) bool {
 		return false
 	}
 	r.budget.refill(now)
+	r.scheduleIndexRepairs()
 	for _, s := range r.node.changedSegments.takeAll() {
 		r.scheduleSegment(s, now)
 	}

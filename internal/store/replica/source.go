@@ -169,7 +169,7 @@ func (p *pullReply) selectSettled(request *wire.Message) {
 	}
 }
 
-// selectChunk returns false if the reply is full.
+// selectChunk returns false if the reply is full, or has become a refusal.
 func (p *pullReply) selectChunk(request *wire.Message, chunk uint32) bool {
 	known := request.Body.Extents
 	isNeeded := func(block uint64, version vdisk.Version) bool {
@@ -178,7 +178,12 @@ func (p *pullReply) selectChunk(request *wire.Message, chunk uint32) bool {
 		}
 		return block >= request.FirstBlock && (len(known) == 0 || known[0].FirstBlock > block || known[0].Version.Less(version))
 	}
-	for _, extent := range p.segment.node.engine.ListSettled(p.segment.key, chunk) {
+	extents, err := p.segment.node.engine.ListSettled(p.segment.key, chunk)
+	if err != nil {
+		p.message.Status, p.message.Body.Reason = wire.StatusUnavailable, err.Error()
+		return false
+	}
+	for _, extent := range extents {
 		if len(known) == 0 && extent.FirstBlock >= request.FirstBlock {
 			if !p.addExtent(extent) {
 				return false

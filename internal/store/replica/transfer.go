@@ -45,6 +45,8 @@ type pair struct {
 	abortCount int
 	// isOutOfSpace is true if this node had no space for the latest transfer.
 	isOutOfSpace bool
+	// pulledChunks has the unreadable chunks that the replica has pulled from the peer in full.
+	pulledChunks map[engine.UnreadableChunk]bool
 	// peerSeal is the highest seal that the peer has reported as a voting member.
 	peerSeal vdisk.Epoch
 }
@@ -78,6 +80,8 @@ type transfer struct {
 	lackingBlockCount int
 	// neededVersions have yet to be requested from a former replica.
 	neededVersions []blockVersion
+	// unreadableChunks, if there are any, are all that the transfer pulls after the unsettled writes.
+	unreadableChunks []engine.UnreadableChunk
 }
 
 type step struct {
@@ -99,6 +103,8 @@ func newTransfer(p *pair) *transfer {
 	t.refusalStage = p.segment.getRefusedVersions().stage
 	if p.isFormer {
 		t.planFormerSearch()
+	} else {
+		t.planIndexRepair()
 	}
 	p.needsAllVoters = p.isCopy && p.isRefused && p.segment.canCopyFromAllVoters()
 	p.isCopied, p.isRefused = false, false
@@ -189,7 +195,8 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 	case next.endBlock > next.firstBlock:
 		request.BlockCount = uint32(next.endBlock - next.firstBlock)
 	default:
-		body.Extents = s.describeIntact(s.node.engine.ListSettled(s.key, getChunk(next.firstBlock)))
+		stored, _ := s.node.engine.ListSettled(s.key, getChunk(next.firstBlock)) // The peer sends whatever an error has left out.
+		body.Extents = s.describeIntact(stored)
 	}
 	return request, nil
 }
@@ -210,6 +217,9 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 			return err
 		}
 	}
+	if len(t.unreadableChunks) > 0 && reply.Flags&wire.FlagMore == 0 {
+		return t.advanceIndexRepair(reply)
+	}
 	if reply.Kind == wire.KindCompare {
 		if sent.firstBlock == 0 {
 			t.watermark = reply.Body.State.Watermark
@@ -228,7 +238,10 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	if !t.isDone() {
 		return nil
 	}
-	s.lag.finishTransfer(t.missCount, t.watermark)
+	if s.lag.finishTransfer(t.missCount, t.watermark); len(s.listUnreadableChunks()) > 0 {
+		s.lag.markBehind()
+		t.pair.peer.schedulePair(t.pair, s.node.config.Now()+CompareDelay)
+	}
 	if t.pair.isVerifying && !t.hasReadError {
 		s.finishVerifyingTransfer(t)
 	}

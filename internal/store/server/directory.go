@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -26,6 +28,8 @@ const (
 	corruptLogPrefix = "corrupt-log-"
 	// maxLoggedSegmentCount bounds the segments in one log line.
 	maxLoggedSegmentCount = 100
+	// maxReplayWorkerCount goroutines apply records as fast as one reads them.
+	maxReplayWorkerCount  = 8
 	writeRetryDelay       = 100 * time.Millisecond
 	writeRetryLogInterval = 10 * time.Second
 )
@@ -63,11 +67,19 @@ func (d *daemon) runWithEngine(ctx context.Context, run func() error) (err error
 		time.Sleep(writeRetryDelay)
 		return ctx.Err() == nil
 	}
+	if d.readQueue, err = engine.NewReadQueue(); err != nil {
+		return err
+	}
+	var opened atomic.Pointer[engine.Engine]
+	defer limitGarbage(&opened)()
 	if err := d.openEngine(); err != nil {
+		d.readQueue.Close()
 		return describeError(err)
 	}
+	opened.Store(d.engine)
 	d.logDamage()
-	if err = run(); err != nil {
+	err = run()
+	if d.readQueue.Close(); err != nil {
 		_ = d.engine.Close()
 		return err
 	}
@@ -92,7 +104,10 @@ func (d *daemon) openEngine() (err error) {
 	if wrap := d.config.Hooks.WrapFileSystem; wrap != nil {
 		fileSystem = wrap(fileSystem)
 	}
-	d.engine, err = engine.Open(fileSystem, engine.Options{FileBytes: int64(d.config.LogFileSize), Random: generateRandom})
+	d.engine, err = engine.Open(fileSystem, engine.Options{
+		FileBytes: int64(d.config.LogFileSize), IndexCacheBytes: int64(d.config.IndexCacheSize), ReadQueue: d.readQueue,
+		ReplayWorkerCount: min(runtime.GOMAXPROCS(0), maxReplayWorkerCount), Random: generateRandom,
+	})
 	if errors.Is(err, engine.ErrFull) {
 		return fmt.Errorf("%w; the node starts once its file system has space for a few more log files", err)
 	}

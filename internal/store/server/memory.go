@@ -3,7 +3,11 @@ package server
 import (
 	"context"
 	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
 	"time"
+
+	"drainless/internal/store/engine"
 )
 
 const (
@@ -11,28 +15,34 @@ const (
 	maxIndexGarbageBytes = 512 << 20
 	minGCPercent         = 10
 	defaultGCPercent     = 100
+	gcAdjustmentInterval = time.Second
 )
 
 // computeGCPercent returns the GOGC for an index of indexBytes. The default would
-// let garbage grow to the size of the index, although the collector's work does
-// not grow with it: the index has almost no pointers.
+// let garbage grow to the size of the index, although most of that has no pointers
+// and costs the collector nothing.
 func computeGCPercent(indexBytes uint64) int {
 	return int(max(minGCPercent, defaultGCPercent*maxIndexGarbageBytes/max(indexBytes, maxIndexGarbageBytes)))
 }
 
-// adjustGCPercent leaves GOGC alone until the index exceeds maxIndexGarbageBytes.
-func (d *daemon) adjustGCPercent(ctx context.Context) {
-	ticker := time.NewTicker(10 * time.Second)
-	defer ticker.Stop()
-	for currentPercent := defaultGCPercent; ; {
-		if percent := computeGCPercent(d.engine.GetStatistics().IndexBytes); percent != currentPercent {
+// limitGarbage adjusts GOGC until stop, once the index exceeds maxIndexGarbageBytes.
+// Until opened has the engine, the index is all of the live heap.
+func limitGarbage(opened *atomic.Pointer[engine.Engine]) (stop func()) {
+	getIndexBytes := func() uint64 {
+		if e := opened.Load(); e != nil {
+			return e.GetStatistics().IndexBytes
+		}
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(samples)
+		return samples[0].Value.Uint64()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	currentPercent := defaultGCPercent
+	go runPeriodically(ctx, gcAdjustmentInterval, func() {
+		if percent := computeGCPercent(getIndexBytes()); percent != currentPercent {
 			currentPercent = percent
 			debug.SetGCPercent(percent)
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-	}
+	})
+	return cancel
 }

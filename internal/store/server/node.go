@@ -75,10 +75,6 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 		ScrubBytesPerSecond:  int64(config.ScrubRate),
 		ScrubInterval:        config.ScrubInterval,
 	}
-	if d.readQueue, err = engine.NewReadQueue(); err != nil {
-		return err
-	}
-	defer d.readQueue.Close()
 	replicaConfig.RunRead = func(job *replica.ReadJob) { d.readQueue.Submit(job) }
 	d.createSchedulers()
 	replicaConfig.OnReadFinished = d.reads.notifyCapacity
@@ -119,7 +115,6 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { d.monitorLatency(ctx); return nil })
 	group.Go(func() error { d.monitorSpace(ctx); return nil })
 	group.Go(func() error { d.probeDisk(ctx); return nil })
-	group.Go(func() error { d.adjustGCPercent(ctx); return nil })
 	group.Go(func() error { d.acceptConnections(ctx, listener, limits.maxOpenCount); return nil })
 	group.Go(func() error {
 		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger, Telemetry: d.config.Telemetry}

@@ -24,6 +24,8 @@ type Config struct {
 	MaxCommitDelay time.Duration
 	// FileBytes is the size of a log file. The default is engine.MinFileBytes.
 	FileBytes int64
+	// HasPagedIndexes makes two of three starts of a node move every settled entry to index pages at once.
+	HasPagedIndexes bool
 	// ConfigureNode, if it is not nil, may set a recorder and rates at each start of a node.
 	ConfigureNode func(*replica.Config)
 }

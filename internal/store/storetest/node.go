@@ -22,6 +22,7 @@ type Node struct {
 
 	isCommitScheduled, isTickScheduled bool
 	isCommitStalled                    bool
+	startCount                         int
 }
 
 // IsRunning reports whether the node has a process.
@@ -34,7 +35,11 @@ func (n *Node) Start() {
 		return
 	}
 	c := n.cluster
-	opened, err := engine.Open(n.FileSystem, engine.Options{FileBytes: cmp.Or(c.config.FileBytes, engine.MinFileBytes), Random: c.Random.Uint64})
+	options := engine.Options{FileBytes: cmp.Or(c.config.FileBytes, engine.MinFileBytes), Random: c.Random.Uint64}
+	if n.startCount++; c.config.HasPagedIndexes && n.startCount%3 != 0 {
+		options.IndexCacheBytes = 1
+	}
+	opened, err := engine.Open(n.FileSystem, options)
 	if err != nil {
 		panic(fmt.Errorf("open the engine of %s: %w", n.Name, err))
 	}

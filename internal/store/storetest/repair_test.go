@@ -226,6 +226,14 @@ func checkFullNodesRecover(t *testing.T, hasPositions bool) {
 	refused := fillDisk()
 	f.waitFor(f.submit(o, newWrite(0, 256, 0)), refused)
 	fillDisk()
+	// The first node lacks the space for the writes that the others then complete.
+	for _, node := range f.Nodes[1:3] {
+		node.FileSystem.SetCapacity(blockCount*vdisk.BlockBytes/2 + 3*engine.MinFileBytes)
+		_, err := node.Engine.Maintain()
+		require.NoError(t, err)
+	}
+	f.RunFor(5 * time.Second)
+	fillDisk()
 	o.host.Crash()
 	for _, index := range allNodes {
 		f.restartNode(index)

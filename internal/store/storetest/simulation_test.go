@@ -25,7 +25,9 @@ var (
 
 const (
 	simulationStepCount = 300
-	maxPendingCount     = 6
+	// The nodes of the seeds from firstPagedSeed on have index pages.
+	firstPagedSeed  = 1 << 32
+	maxPendingCount = 6
 	// livenessTimeout is virtual time.
 	livenessTimeout = 2 * time.Minute
 )
@@ -72,8 +74,9 @@ func newSimulation(seed uint64) *simulation {
 		maxSealCount = pick(scheduler, 0, 2, 4)
 	}
 	s.Cluster = storetest.New(scheduler, storetest.Config{
-		NodeCount:      pick(scheduler, 3, 4, 4, 5),
-		MaxCommitDelay: pick(scheduler, 50*time.Microsecond, 5*time.Millisecond),
+		HasPagedIndexes: seed >= firstPagedSeed,
+		NodeCount:       pick(scheduler, 3, 4, 4, 5),
+		MaxCommitDelay:  pick(scheduler, 50*time.Microsecond, 5*time.Millisecond),
 		Conditions: storetest.Conditions{
 			MinDelay: 20 * time.Microsecond, MaxDelay: pick(scheduler, time.Millisecond, 5*time.Millisecond),
 			TailProbability: pick(scheduler, 0, 0.05, 0.3), MaxTailDelay: pick(scheduler, 20*time.Millisecond, 500*time.Millisecond),
@@ -508,6 +511,9 @@ func (s *simulation) failReads() {
 func TestSimulationMatchesModel(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		require.NoError(t, newSimulation(seed).run(), "replay with -first-seed=%d -seed-count=1", seed)
+		if pagedSeed := firstPagedSeed + seed/4; seed%4 == 0 && seed < firstPagedSeed {
+			require.NoError(t, newSimulation(pagedSeed).run(), "replay with -first-seed=%d -seed-count=1", pagedSeed)
+		}
 	}
 }
 

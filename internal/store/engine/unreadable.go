@@ -1,0 +1,131 @@
+package engine
+
+import (
+	"slices"
+
+	"drainless/internal/platform/testhook"
+)
+
+// Without its index pages, the engine cannot tell which versions of a chunk it has acknowledged, so it refuses the
+// reads of its paged blocks. It gives up nothing by itself, since a later read may succeed. The owner stores
+// the chunk again from elsewhere, and then calls DiscardIndexPages.
+
+// UnreadableChunk names one period in which the index pages of a chunk fail.
+type UnreadableChunk struct {
+	Key       SegmentKey
+	Chunk     uint32
+	failureID uint32
+}
+
+// unreadableSets is guarded by the engine's mutex.
+type unreadableSets struct {
+	// chunks may include periods that have ended.
+	chunks        []UnreadableChunk
+	lastFailureID uint32
+}
+
+// recordLoadResult follows a load whose result depended only on the disk.
+func (e *Engine) recordLoadResult(pages *loadedPages) {
+	x, set, c := &e.index, pages.set, pages.findChunk()
+	if c.getPageSet() != set {
+		return
+	}
+	hasRecovered := set.isUnreadable() && !pages.hasFailed && pages.selection&set.selectEntryPages() == set.selectEntryPages()
+	if pages.isDamaged && !set.isDamaged {
+		e.scrub.metadataErrorCount++
+	}
+	if !pages.hasFailed && (pages.isDamaged && !set.isDamaged || hasRecovered && set.isDamaged) {
+		x.rewriteQueue = append(x.rewriteQueue, pages.chunkReference)
+	}
+	set.isDamaged = set.isDamaged || pages.isDamaged
+	switch {
+	case hasRecovered:
+		x.beginChange(c)
+		set.failureID = 0
+		x.endChange(pages.segment, c)
+	case pages.hasFailed && !set.isUnreadable():
+		testhook.MarkBranch("engine.index-unreadable")
+		e.unreadable.lastFailureID = max(e.unreadable.lastFailureID+1, 1)
+		set.failureID = e.unreadable.lastFailureID
+		e.unreadable.chunks = append(e.unreadable.chunks, UnreadableChunk{pages.segment.key, pages.index, set.failureID})
+	}
+}
+
+// findUnreadableSet returns nil if the period has ended.
+func (e *Engine) findUnreadableSet(unreadable UnreadableChunk) *pageSet {
+	set := e.getSegment(unreadable.Key).findChunk(uint64(unreadable.Chunk)).getPageSet()
+	if set == nil || set.failureID != unreadable.failureID || set.current.isEmpty() {
+		return nil
+	}
+	return set
+}
+
+// ListUnreadableChunks returns the chunks whose index pages have failed beyond their parity.
+func (e *Engine) ListUnreadableChunks() []UnreadableChunk {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.unreadable.chunks = slices.DeleteFunc(e.unreadable.chunks, func(unreadable UnreadableChunk) bool { return e.findUnreadableSet(unreadable) == nil })
+	return slices.Clone(e.unreadable.chunks)
+}
+
+// HasRestoredVersions reports whether memory has exactly the versions of the chunk's index pages, as
+// their digest shows. It cannot tell once one of those has been overwritten.
+func (e *Engine) HasRestoredVersions(unreadable UnreadableChunk) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	set := e.findUnreadableSet(unreadable)
+	if set == nil || !set.stale.isEmpty() {
+		return false
+	}
+	c, digest := e.getSegment(unreadable.Key).findChunk(uint64(unreadable.Chunk)), uint64(0)
+	for offset := range set.current.iterateOffsets() {
+		digest += blockWeights[offset] * hashVersion(c.getBuffered(offset).version)
+	}
+	return digest == set.digest
+}
+
+// DiscardIndexPages drops the versions in a chunk's index pages, unless those have been readable since
+// ListUnreadableChunks. The caller must have stored, since then, every version that the node may have acknowledged.
+func (e *Engine) DiscardIndexPages(unreadable UnreadableChunk) (Position, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.findUnreadableSet(unreadable) == nil {
+		return 0, e.failure
+	}
+	s := e.getSegment(unreadable.Key)
+	c := e.index.ensureChunk(s, uint64(unreadable.Chunk))
+	if err := e.reserveSpace(0, chunkImageBytes+c.detail.getImageBytes(), e.getMetadataReserve()); err != nil {
+		return 0, err
+	}
+	testhook.MarkBranch("engine.index-discarded")
+	e.index.dropAllPaged(s, c)
+	e.appendRecords(appendChunkRecord(e.record[:0], recordChunkUpdate, s.key, c))
+	e.appliedPosition++
+	s.lastPosition, s.statePosition = e.appliedPosition, e.appliedPosition
+	return e.appliedPosition, nil
+}
+
+func (x *index) dropAllPaged(s *segment, c *chunk) {
+	x.beginChange(c)
+	for offset := range c.detail.paged.current.iterateOffsets() {
+		x.dropPaged(s, c, offset)
+	}
+	c.detail.paged.isContested = false
+	x.endChange(s, c)
+}
+
+// forgetStaleEntries replaces resolveStale for unreadable pages. Any file that index pages refer to may have
+// an owner from them, so the next scan finds those owners again. It overestimates the files' live pages until then.
+func (e *Engine) forgetStaleEntries(set *pageSet) {
+	if set.stale = (blockMask{}); !set.isCounted {
+		return
+	}
+	for _, file := range slices.Clone(e.files.tracked) {
+		if e.index.pagedSlots.hasSlot(file.slot) {
+			e.files.untrackFile(file)
+		}
+	}
+	if victim := e.compaction.victim; victim != nil && !victim.isTracked() {
+		e.compaction.victim = nil
+	}
+}

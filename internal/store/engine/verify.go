@@ -1,0 +1,217 @@
+package engine
+
+import (
+	"drainless/internal/platform/testhook"
+)
+
+// This file has the part of recovery that checks the replayed index against damaged files.
+
+// rebuildFileTable reads the index pages only if something is damaged.
+func (e *Engine) rebuildFileTable(reader *logReader, end logCursor) {
+	if end.address != lostAddress {
+		head := e.files.slots[end.slot]
+		head.lastCommit, head.durablePageCount = end.commit, end.page
+	}
+	if e.damage.LostCommitCount > 0 || !e.claimKnownPages() {
+		e.verifyIndex(reader, end.commit)
+		e.claimKnownPages()
+	}
+	for _, file := range e.files.slots {
+		if file != nil && !file.isInUse && e.isInTail(file) {
+			e.files.markInUse(file)
+		}
+	}
+	e.listDamagedSegments()
+}
+
+// indexVerifier checks every reference to a page, including those in index pages.
+type indexVerifier struct {
+	*Engine
+	reader  *logReader
+	hasLoss bool
+	// decisions has the results for the unsettled versions of one segment, which also apply to the versions that share their pages.
+	decisions map[sharedPage]bool
+	// failedChunks have index pages that could not be read.
+	failedChunks []chunkReference
+}
+
+type sharedPage struct {
+	block    uint64
+	location location
+	checksum uint32
+}
+
+// referenceKind tells what refers to a page.
+type referenceKind uint8
+
+const (
+	referenceUnsettled referenceKind = iota
+	referenceBuffered
+	referencePaged
+	referenceIndexPage
+)
+
+// referenceFilter reports whether a stored version or an index page keeps its page.
+type referenceFilter func(s *segment, block uint64, stored entry, kind referenceKind) bool
+
+// verifyIndex drops the versions whose page has been reused
+// because the record that freed or moved it is lost. Of two claims, the checksum decides.
+func (e *Engine) verifyIndex(reader *logReader, endCommit uint64) {
+	testhook.MarkBranch("engine.index-verified")
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	v := indexVerifier{Engine: e, reader: reader, decisions: map[sharedPage]bool{}}
+	previousSlots := e.index.pagedSlots
+	// claimed has one bit for each page of a slot.
+	claimed, isUndecided := map[uint32][]byte{}, map[location]bool{}
+	v.filterReferences(func(s *segment, block uint64, stored entry, kind referenceKind) bool {
+		slot, page := e.files.splitLocation(stored.location)
+		file := e.files.ensureRecoveredFile(slot)
+		if file == nil || page >= file.durablePageCount {
+			return false
+		}
+		pages := claimed[slot]
+		if pages == nil {
+			pages = make([]byte, e.files.pagesPerFile/8+1)
+			claimed[slot] = pages
+		}
+		if pages[page/8]>>(page%8)&1 != 0 {
+			isUndecided[stored.location] = true
+		}
+		pages[page/8] |= 1 << (page % 8)
+		if short, isShort := file.File.(shortFile); isShort && page >= short.pageCount && kind != referenceIndexPage {
+			e.scrub.missingBlocks = append(e.scrub.missingBlocks, missingVersion{blockAddress{s.key, block}, stored, kind == referencePaged})
+		}
+		return true
+	})
+	if len(isUndecided) > 0 {
+		v.filterReferences(func(_ *segment, _ uint64, stored entry, _ referenceKind) bool {
+			isOpen, isConflict := isUndecided[stored.location]
+			if file, page := e.files.resolveLocation(stored.location); isOpen && ComputeChecksum(reader.loadPages(file, page, 1)) == stored.checksum {
+				isUndecided[stored.location] = false
+				return true
+			}
+			return !isConflict
+		})
+	}
+	if v.hasLoss && e.damage.LostCommitCount == 0 {
+		e.recordLoss(endCommit-1, 1)
+	}
+	if e.damage.LostCommitCount > 0 {
+		v.dropFailedSets()
+	} else if len(v.failedChunks) > 0 {
+		e.index.pagedSlots = previousSlots
+	}
+}
+
+// dropFailedSets follows a lost commit, after which any page may have been reused, and no replica votes before its rebuild.
+func (v *indexVerifier) dropFailedSets() {
+	for _, reference := range v.failedChunks {
+		x, s, c := &v.index, reference.segment, reference.findChunk()
+		x.dropAllPaged(s, c)
+		x.beginChange(c)
+		v.recordDrop(s, c.getFirstBlock(), true)
+		c.detail.paged = nil
+		x.endChange(s, c)
+	}
+}
+
+// filterReferences also recomputes index.pagedSlots.
+func (v *indexVerifier) filterReferences(isKept referenceFilter) {
+	x := &v.index
+	x.pagedSlots, v.failedChunks = nil, nil
+	var load pageLoad
+	for s := range x.iterateSegments() {
+		clear(v.decisions)
+		x.dropNodes(s, func(node *unsettledNode) bool {
+			return v.isDropped(s, node.block, node.entry, referenceUnsettled, isKept)
+		})
+		for c := range s.iterateChunks(0, maxChunkCount) {
+			if c.detail == nil {
+				continue
+			}
+			x.beginChange(c)
+			x.dropEntries(s, c, func(stored entry) bool {
+				return v.isDropped(s, c.getBlock(stored.offset), stored, referenceBuffered, isKept)
+			})
+			x.endChange(s, c)
+			if set := c.getPageSet(); set != nil {
+				for i, page := range set.pages {
+					if page.location.hasPage() && !isKept(s, c.getFirstBlock(), page, referenceIndexPage) {
+						set.pages[i].location = lostLocation
+						v.recordDrop(s, c.getFirstBlock(), true)
+					}
+				}
+				load.addPages(chunkReference{s, c.index}, set, set.selectWithParity())
+			}
+			if len(load.sets) == scanStepChunkCount {
+				v.filterPaged(&load, isKept)
+			}
+		}
+	}
+	v.filterPaged(&load, isKept)
+}
+
+func (v *indexVerifier) isDropped(s *segment, block uint64, stored entry, kind referenceKind, isKept referenceFilter) bool {
+	if !stored.location.hasPage() {
+		return false
+	}
+	page := sharedPage{block, stored.location, stored.checksum}
+	isDropped, isShared := v.decisions[page]
+	if !isShared || kind == referencePaged {
+		isDropped = !isKept(s, block, stored, kind)
+	}
+	if kind == referenceUnsettled {
+		v.decisions[page] = isDropped
+	}
+	if isDropped {
+		v.recordDrop(s, block, kind != referenceUnsettled)
+	}
+	return isDropped
+}
+
+func (v *indexVerifier) recordDrop(s *segment, block uint64, isSettled bool) {
+	if v.hasLoss = true; v.index.replayed.hasImage(s, block, isSettled) {
+		v.index.replayed = nil // No record drops the entry, so the checkpoint would restore it.
+	}
+}
+
+// filterPaged empties load.
+func (v *indexVerifier) filterPaged(load *pageLoad, isKept referenceFilter) {
+	defer func() {
+		load.data.Release()
+		*load = pageLoad{}
+	}()
+	if v.reader.checkDevice() != nil {
+		return
+	}
+	v.loadPages(load, v.finishInParallel)
+	for i := range load.sets {
+		pages := &load.sets[i]
+		x, s, c := &v.index, pages.segment, pages.findChunk()
+		if pages.hasFailed {
+			v.countUnreadablePages(pages.set)
+			v.failedChunks = append(v.failedChunks, pages.chunkReference)
+			continue
+		}
+		x.beginChange(c)
+		for offset := range pages.set.current.iterateOffsets() {
+			if stored := pages.getEntry(offset); v.isDropped(s, c.getBlock(offset), stored, referencePaged, isKept) {
+				x.dropPaged(s, c, offset)
+			} else {
+				x.pagedSlots.setSlot(v.files.getSlot(stored.location), true)
+			}
+		}
+		x.endChange(s, c)
+	}
+}
+
+// countUnreadablePages lets checkDevice tell a failing device from damage.
+func (v *indexVerifier) countUnreadablePages(set *pageSet) {
+	for _, page := range set.pages {
+		if page.location.hasPage() {
+			file, page := v.files.resolveLocation(page.location)
+			v.reader.loadPages(file, page, 1)
+		}
+	}
+}

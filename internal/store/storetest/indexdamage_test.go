@@ -1,0 +1,101 @@
+package storetest_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/store/engine"
+	"drainless/internal/store/storetest"
+)
+
+// newPagedFixture returns an owner that has written 1 to the first block of each of two chunks.
+func newPagedFixture(t *testing.T) (*fixture, *owner) {
+	f := newCustomFixture(t, storetest.Config{HasPagedIndexes: true, FileBytes: 1 << 20}, 2*engine.ChunkBlocks, 2*engine.ChunkBlocks)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.write(o, engine.ChunkBlocks, 1)
+	f.RunFor(quietPeriod)
+	return f, o
+}
+
+func (f *fixture) corruptIndex(nodeIndex int, chunk uint32) {
+	node := f.Nodes[nodeIndex]
+	require.True(f.t, node.FileSystem.CorruptIndexPages(node.Engine, f.disk.GetKey(0), chunk))
+	_, state := f.readStored(nodeIndex, engine.ViewHighest, uint64(chunk)*engine.ChunkBlocks)
+	require.Equal(f.t, engine.BlockUnavailable, state)
+	node.ScheduleTick()
+}
+
+func (f *fixture) hasUnreadableChunk(nodeIndex int) bool {
+	return len(f.Nodes[nodeIndex].Engine.ListUnreadableChunks()) > 0
+}
+
+func TestChunkWithLostIndexPagesIsCopiedFromBothPeers(t *testing.T) {
+	for _, holder := range []int{1, 2} {
+		f, o := newPagedFixture(t)
+		incarnation := f.Nodes[0].Engine.GetNodeState().Incarnation
+		f.hold(func(packet *storetest.Packet) bool { return isRepair(packet) && packet.From == f.Nodes[holder].Name })
+		f.hold(func(packet *storetest.Packet) bool {
+			return isRepair(packet) && packet.From == f.Nodes[3-holder].Name && packet.To == "store-0" && !packet.Message.IsReply()
+		})
+		f.writeWithout(o, 3-holder, 0, 2)
+		f.RunFor(quietPeriod)
+		f.corruptIndex(0, 0)
+		f.hold(f.selectRequests("a", []int{holder}))
+		read := f.submit(o, newRead(0, 1))
+		f.RunFor(10 * time.Second)
+		require.False(t, f.finished[read], "only the absent node has the latest write")
+		require.True(t, f.hasUnreadableChunk(0))
+		require.True(t, f.getReport(0).IsBehind)
+		require.Equal(t, []value{1}, f.read(o, engine.ChunkBlocks, 1))
+
+		f.releaseAll()
+		f.waitFor(read)
+		require.Equal(t, []value{2}, parseBlocks(read))
+		f.waitUntil(func() bool { return !f.hasUnreadableChunk(0) && !f.getReport(0).IsBehind })
+		require.Equal(t, value(2), f.getStored(0, 0))
+		f.restartNode(0)
+		f.requireEveryPairReads(o, 0, 2)
+		require.Equal(t, incarnation, f.Nodes[0].Engine.GetNodeState().Incarnation)
+	}
+}
+
+func TestTwoReplicasRepairTheIndexPagesOfDifferentChunks(t *testing.T) {
+	f, o := newPagedFixture(t)
+	f.corruptIndex(1, 1)
+	f.corruptIndex(0, 0)
+	f.waitUntil(func() bool { return !f.hasUnreadableChunk(0) && !f.hasUnreadableChunk(1) })
+	f.requireEveryPairReads(o, 0, 1)
+	f.requireEveryPairReads(o, engine.ChunkBlocks, 1)
+}
+
+func TestOnePeerWithTheSameVersionsRestoresLostIndexPages(t *testing.T) {
+	f, o := newPagedFixture(t)
+	f.wipeNode(2)
+	f.corruptIndex(0, 0)
+	f.waitForRebuild()
+	f.waitUntil(func() bool { return !f.hasUnreadableChunk(0) })
+	f.requireEveryPairReads(o, 0, 1)
+}
+
+func TestReadErrorsOfIndexPagesLoseNoBlock(t *testing.T) {
+	for _, readError := range []error{syscall.ENOMEM, syscall.EMFILE, syscall.EIO} {
+		f, o := newPagedFixture(t)
+		for _, node := range f.Nodes {
+			node.FileSystem.SetReadError(readError)
+		}
+		read := f.submit(o, newRead(0, 1))
+		f.RunFor(10 * time.Second)
+		require.False(t, f.finished[read], readError)
+		for _, node := range f.Nodes {
+			node.FileSystem.SetReadError(nil)
+		}
+		f.waitFor(read)
+		require.Equal(t, []value{1}, parseBlocks(read))
+		f.waitForNoDamage()
+		f.requireEveryPairReads(o, 0, 1)
+	}
+}
