@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/rpc/vdisk"
@@ -33,10 +35,13 @@ const (
 var zeroChecksum = ComputeChecksum(make([]byte, pageBytes))
 
 // largeLog is the file system of a node that is 60% full after uniform overwrites. Every block has data, which
-// is zeros and so a hole. The initial index pages are holes too, and a read computes them again. Nothing is synced.
+// is zeros and so a hole. The initial index pages are holes too, and a read computes them again.
 type largeLog struct {
 	*Directory
 	chunkCount, firstDataSlot, dataFileCount uint64
+
+	// isSynced is false while the log is being prepared.
+	isSynced bool
 
 	mutex     sync.Mutex
 	fileCount int
@@ -87,7 +92,13 @@ type largeFile struct {
 	slot uint64
 }
 
-func (f *largeFile) Sync() error { f.isDirty.Store(false); return nil }
+func (f *largeFile) Sync() error {
+	if f.log.isSynced {
+		return f.directoryFile.Sync()
+	}
+	f.isDirty.Store(false)
+	return nil
+}
 
 func (f *largeFile) ReadAt(data []byte, offset int64) (int, error) {
 	byteCount, err := f.directoryFile.ReadAt(data, offset)
@@ -245,4 +256,44 @@ func BenchmarkLargeLog(b *testing.B) {
 	b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)/storedTiB, "s/TiB")
 	b.ReportMetric((measureHeapBytes()-emptyHeapBytes)/(1<<30)/storedTiB, "heap-GiB/TiB")
 	b.ReportMetric(float64(usage.Maxrss)/(1<<20), "peak-GiB")
+}
+
+// BenchmarkLargeDeletion deletes -stored-gib of data after a scan, which makes it read every index page.
+// Another segment writes and commits one block at a time meanwhile. Maintain is not paced, as the daemon's is.
+func BenchmarkLargeDeletion(b *testing.B) {
+	var latencies []time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		directory := openTestDirectory(b, b.TempDir())
+		newLargeLog(directory).writeCheckpoint(b)
+		l := newLargeLog(directory)
+		e := openEngine(b, l, 0)
+		e.planScan(0, false)
+		runUntilIdle(b, e)
+		l.isSynced = true
+		b.StartTimer()
+		for _, key := range e.ListSegments() {
+			_, err := e.DeleteSegment(key)
+			require.NoError(b, err)
+		}
+		var maintainer errgroup.Group
+		maintainer.Go(func() (err error) {
+			for err == nil && e.GetStatistics().FileBytes > firstIndexSlot*maxDefaultFileBytes {
+				_, err = e.Maintain()
+			}
+			return err
+		})
+		for sequence := uint64(1); e.GetStatistics().FileBytes > firstIndexSlot*maxDefaultFileBytes; sequence++ {
+			startTime := time.Now()
+			writeBlock(b, e, sequence%ChunkBlocks, sequence)
+			settleSequence(b, e, sequence)
+			commitLog(b, e)
+			latencies = append(latencies, time.Since(startTime))
+		}
+		require.NoError(b, errors.Join(maintainer.Wait(), e.Close()))
+	}
+	slices.Sort(latencies)
+	b.ReportMetric(float64(len(latencies)), "writes")
+	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(latencies[len(latencies)*999/1000].Microseconds()), "p99.9-µs")
 }

@@ -54,30 +54,6 @@ func (s *segment) describeIntact(stored []engine.Extent) []wire.Extent {
 	return extents[:min(len(extents), wire.MaxExtentCount)]
 }
 
-// listDifferingChunks returns those of one page of a peer's digests whose chunks must be pulled.
-func (s *segment) listDifferingChunks(digests []wire.Digest) []wire.Digest {
-	s.pruneCorrupt()
-	if len(digests) == 0 {
-		return nil
-	}
-	damagedChunks := map[uint32]bool{}
-	for damaged := range s.corrupt {
-		damagedChunks[getChunk(damaged.block)] = true
-	}
-	// A chunk beyond the local page only looks different, which costs one pull.
-	local := s.node.engine.ListDigests(s.key, digests[0].Chunk, 2*wire.MaxDigestCount)
-	var chunks []wire.Digest
-	for _, digest := range digests {
-		for len(local) > 0 && local[0].Chunk < digest.Chunk {
-			local = local[1:]
-		}
-		if len(local) == 0 || local[0] != (engine.ChunkDigest{Chunk: digest.Chunk, Digest: digest.Value}) || damagedChunks[digest.Chunk] {
-			chunks = append(chunks, digest)
-		}
-	}
-	return chunks
-}
-
 // hasSettled reports whether the block's settled version is at least that one.
 func (s *segment) hasSettled(stored blockVersion) bool {
 	return !s.readVersion(engine.ViewSettled, stored.block).Less(stored.version)

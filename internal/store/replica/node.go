@@ -60,12 +60,16 @@ type Config struct {
 	RunRead func(*ReadJob)
 	// OnReadFinished is called by each Run, with no lock held, once GetReadingBytes has fallen. It may be nil.
 	OnReadFinished func()
+	// LoadRepairReads may load the pages of a pull's reads ahead of their Finish. AdmitRepairWrite
+	// delays the storing of a pull's reply. Both are called with no lock held, and may block or be nil.
+	LoadRepairReads  func([]engine.PendingRead)
+	AdmitRepairWrite func(payloadBytes int)
 	// Recorder and Logger may be nil.
 	Recorder Recorder
 	Logger   *slog.Logger
 	// RepairBytesPerSecond limits what the node copies from its peers. Zero is no limit.
 	RepairBytesPerSecond int64
-	// ScrubBytesPerSecond is the rate of background verification. Zero disables it.
+	// ScrubBytesPerSecond is the lowest rate of background verification. Zero disables it.
 	ScrubBytesPerSecond int64
 	// ScrubInterval is the pause between two passes of the scrub. Zero selects
 	// DefaultScrubInterval.
@@ -133,16 +137,15 @@ func New(config Config) (*Node, error) {
 // Close closes the links to the peers.
 func (n *Node) Close() { n.repairer.close() }
 
-// Tick advances repair, scrub and position reports. It may read from the disk.
+// Tick advances repair and position reports. It may read from the disk.
 // It returns false if the node has no such work left until its next message.
 func (n *Node) Tick() bool {
 	now := n.config.Now()
-	isScrubbing := n.scrubber.tick(now)
 	isRepairing := n.repairer.tick(now)
 	hasUnsavedPositions := n.witness.tick(now)
 	hasHostOutage := n.hostOutages.expireReports(now)
 	n.commitSegments()
-	return isScrubbing || isRepairing || hasUnsavedPositions || hasHostOutage
+	return isRepairing || hasUnsavedPositions || hasHostOutage
 }
 
 // Counters are totals since the process started.

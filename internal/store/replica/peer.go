@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type peer struct {
 
 	// waiting and running have the pairs with a scheduled and a running transfer.
 	waiting, running []*pair
+	// nextDueTime is at most the dueTime of every waiting pair.
+	nextDueTime time.Duration
 	// queuedProbes and sentProbes have the pairs whose isProbing is set.
 	queuedProbes []*pair
 	sentProbes   []sentProbe
@@ -96,6 +99,9 @@ func (p *peer) Collect(batch []wire.Message) []wire.Message {
 func (p *peer) Receive(replies []wire.Message) {
 	r := p.repairer
 	for index := range replies {
+		if admit, payloadBytes := r.node.config.AdmitRepairWrite, replies[index].GetPayloadBytes(); admit != nil && payloadBytes > 0 {
+			admit(payloadBytes)
+		}
 		r.mutex.Lock()
 		if p.isConnected && replies[index].IsReply() {
 			p.handleReply(&replies[index], r.node.config.Now())
@@ -173,6 +179,7 @@ func (p *peer) handleReply(reply *wire.Message, now time.Duration) {
 }
 
 func (p *peer) schedulePair(scheduled *pair, dueTime time.Duration) {
+	p.nextDueTime = min(p.nextDueTime, dueTime)
 	if scheduled.isWaiting {
 		scheduled.dueTime = min(scheduled.dueTime, dueTime)
 		return
@@ -228,9 +235,11 @@ func (p *peer) advanceTransfers(now time.Duration) {
 		return
 	}
 	p.sendProbes()
-	if len(p.running) < maxTransfersPerPeer {
+	if len(p.running) < maxTransfersPerPeer && now >= p.nextDueTime {
+		p.nextDueTime = math.MaxInt64
 		p.waiting = slices.DeleteFunc(p.waiting, func(next *pair) bool {
 			if len(p.running) == maxTransfersPerPeer || now < next.dueTime || next.transfer != nil || next.isCopy && !next.canStartCopy(now) {
+				p.nextDueTime = min(p.nextDueTime, next.dueTime)
 				return false
 			}
 			next.isWaiting, next.transfer = false, newTransfer(next)

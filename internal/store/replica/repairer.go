@@ -14,6 +14,8 @@ const (
 	// CompareDelay is the time from a change of a replica to its comparison with
 	// its peers. A replica that does not change causes no traffic.
 	CompareDelay = 5 * time.Second
+	// DefaultRepairBytesPerSecond rebuilds a 30 TB node within an hour. See journal/decisions/repair-at-scale.md.
+	DefaultRepairBytesPerSecond = 320 << 20
 	// A failed transfer is repeated after minRetryDelay, doubled per failure.
 	minRetryDelay     = 50 * time.Millisecond
 	maxRetryDoublings = 5

@@ -15,47 +15,56 @@ const (
 	// often is scrubbed too.
 	maxFirstScrubDelay = time.Minute
 	scrubStepBlocks    = 64
+	// maxScrubDuration raises the rate of a large node: 18 TB take 28 MiB/s.
+	maxScrubDuration = 7 * 24 * time.Hour
 )
 
 // scrubber verifies the engine's metadata and blocks in the background, and hands the
 // corrupt blocks to repair.
 type scrubber struct {
-	node     *Node
 	interval time.Duration
 
 	mutex        sync.Mutex
 	budget       byteBudget
 	nextPassTime time.Duration
+	// nextRateTime is when the rate is next fitted to the live data.
+	nextRateTime time.Duration
 }
 
 func (c *scrubber) initialize(n *Node) {
 	now := n.config.Now()
-	c.node, c.interval = n, cmp.Or(n.config.ScrubInterval, DefaultScrubInterval)
+	c.interval = cmp.Or(n.config.ScrubInterval, DefaultScrubInterval)
 	c.budget = byteBudget{bytesPerSecond: n.config.ScrubBytesPerSecond, refillTime: now}
 	c.nextPassTime = now + min(c.interval, maxFirstScrubDelay)
 }
 
-// tick reports whether the scrub is enabled.
-func (c *scrubber) tick(now time.Duration) bool {
-	if c.node.config.ScrubBytesPerSecond == 0 {
+// TickScrub advances the scrub, and reports whether it is enabled. It waits for the disk,
+// so a node calls it on another goroutine than Tick.
+func (n *Node) TickScrub() bool {
+	c, now := &n.scrubber, n.config.Now()
+	if n.config.ScrubBytesPerSecond == 0 {
 		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.budget.refill(now)
-	store := c.node.engine
+	store := n.engine
 	if now >= c.nextPassTime && !store.IsScrubRunning() {
 		store.StartScrub()
+	}
+	if store.IsScrubRunning() && now >= c.nextRateTime {
+		c.budget.bytesPerSecond = max(n.config.ScrubBytesPerSecond, int64(store.GetStatistics().LiveBytes/uint64(maxScrubDuration/time.Second)))
+		c.nextRateTime = now + time.Minute
 	}
 	for c.budget.isAvailable() && store.IsScrubRunning() {
 		step := store.AdvanceScrub(scrubStepBlocks)
 		c.budget.addBytes(-int64(max(step.PageCount, 1)) * vdisk.BlockBytes)
 		c.nextPassTime = now + c.interval
 		if step.MetadataError != nil {
-			c.node.config.Logger.Warn("log metadata is corrupt; a checkpoint replaces it", "error", step.MetadataError)
-			c.node.config.RequestCommit()
+			n.config.Logger.Warn("log metadata is corrupt; a checkpoint replaces it", "error", step.MetadataError)
+			n.config.RequestCommit()
 		}
-		if s := c.node.findSegment(step.Key); s != nil {
+		if s := n.findSegment(step.Key); s != nil {
 			s.mutex.Lock()
 			for _, corrupt := range step.Corrupt {
 				s.recordCorrupt(blockVersion{block: corrupt.Block, version: corrupt.Version})

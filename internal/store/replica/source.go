@@ -103,21 +103,6 @@ func (s *segment) getHighestUnsettled() vdisk.Version {
 	return vdisk.Version{}
 }
 
-func (s *segment) listDigests(request, reply *wire.Message) {
-	digests := s.node.engine.ListDigests(s.key, getChunk(request.FirstBlock), wire.MaxDigestCount+1)
-	if len(digests) > wire.MaxDigestCount {
-		reply.Flags |= wire.FlagMore
-		reply.FirstBlock = getChunkStart(digests[wire.MaxDigestCount].Chunk)
-		digests = digests[:wire.MaxDigestCount]
-	}
-	for _, digest := range digests {
-		reply.Body.Digests = append(reply.Body.Digests, wire.Digest{Chunk: digest.Chunk, Value: digest.Digest})
-	}
-}
-
-func getChunk(block uint64) uint32      { return uint32(block / engine.ChunkBlocks) }
-func getChunkStart(chunk uint32) uint64 { return uint64(chunk) * engine.ChunkBlocks }
-
 // pullReply builds the reply to a pull. Its versions are selected in one atomic
 // step with the state that the reply carries.
 type pullReply struct {
@@ -243,6 +228,9 @@ func (p *pullReply) beginReads() {
 
 // finishReads does the I/O, without the segment's mutex.
 func (p *pullReply) finishReads() {
+	if loadReads := p.segment.node.config.LoadRepairReads; loadReads != nil {
+		loadReads(p.reads)
+	}
 	for _, read := range p.reads {
 		read.Finish()
 	}

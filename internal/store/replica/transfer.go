@@ -60,7 +60,7 @@ type pair struct {
 // this order cannot miss one.
 type transfer struct {
 	pair *pair
-	// steps has the requests that have not been sent.
+	// steps has the requests that have not been sent. Their order is depth first, which bounds them.
 	steps            []step
 	outstandingCount int
 	// activityTime is that of the latest request or reply.
@@ -87,17 +87,19 @@ type transfer struct {
 type step struct {
 	kind       wire.Kind
 	firstBlock uint64
-	// endBlock is zero unless a pull of settled versions spans several chunks.
-	endBlock      uint64
+	// endBlock is zero for a pull within one chunk, and for a comparison of the whole segment.
+	endBlock uint64
+	// level is that of the digests of a comparison.
+	level         uint64
 	cursor, limit vdisk.Version
 }
 
 func newTransfer(p *pair) *transfer {
 	p.segment.mutex.Lock()
 	defer p.segment.mutex.Unlock()
-	first := step{kind: wire.KindCompare}
+	first := p.segment.newRootComparison()
 	if p.isVerifying = p.isCurrent() && !p.segment.isVerified(); p.pullsUnsettledFirst() {
-		first.kind = wire.KindPullUnsettled
+		first = step{kind: wire.KindPullUnsettled}
 	}
 	t := &transfer{pair: p, steps: []step{first}, missCount: p.segment.lag.missCount, searchRound: p.segment.search.round}
 	t.refusalStage = p.segment.getRefusedVersions().stage
@@ -183,7 +185,8 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 		t.fillFormerRequest(&request)
 		return request, nil
 	case next.kind == wire.KindCompare:
-		body.Limit = s.getHighestUnsettled()
+		request.Sequence, body.Limit = next.level, s.getHighestUnsettled()
+		request.BlockCount = uint32(next.endBlock - min(next.firstBlock, next.endBlock))
 	case next.kind == wire.KindPullUnsettled:
 		unsettled := slices.DeleteFunc(s.node.engine.ListUnsettled(s.key), func(extent engine.Extent) bool { return extent.Version.Less(next.cursor) })
 		body.Cursor, body.Limit, body.Extents = next.cursor, next.limit, s.describeIntact(unsettled)
@@ -220,21 +223,23 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	if len(t.unreadableChunks) > 0 && reply.Flags&wire.FlagMore == 0 {
 		return t.advanceIndexRepair(reply)
 	}
+	var next []step
 	if reply.Kind == wire.KindCompare {
-		if sent.firstBlock == 0 {
+		if sent.firstBlock == 0 && sent.endBlock == 0 {
 			t.watermark = reply.Body.State.Watermark
 			if !t.pair.pullsUnsettledFirst() && reply.Body.Limit != (vdisk.Version{}) {
-				t.steps = append(t.steps, step{kind: wire.KindPullUnsettled, limit: reply.Body.Limit})
+				next = append(next, step{kind: wire.KindPullUnsettled, limit: reply.Body.Limit})
 			}
 		}
-		t.addPulls(s.listDifferingChunks(reply.Body.Digests))
+		next = append(next, t.pair.listNextSteps(reply)...)
 	}
 	if reply.Flags&wire.FlagMore != 0 {
 		sent.firstBlock, sent.cursor, sent.limit = reply.FirstBlock, reply.Body.Cursor, reply.Body.Limit
-		t.steps = append(t.steps, sent)
+		next = append(next, sent)
 	} else if reply.Kind == wire.KindPullUnsettled && t.pair.pullsUnsettledFirst() {
-		t.steps = append(t.steps, step{kind: wire.KindCompare})
+		next = append(next, s.newRootComparison())
 	}
+	t.steps = slices.Insert(t.steps, 0, next...)
 	if !t.isDone() {
 		return nil
 	}
@@ -254,21 +259,6 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	}
 	t.finishVoterSearch()
 	return s.pruneSeals()
-}
-
-// addPulls adds a step per chunk. Adjacent chunks have equal digests if one zero
-// range covers them, and share a step.
-func (t *transfer) addPulls(digests []wire.Digest) {
-	for len(digests) > 0 {
-		first, count := digests[0], uint32(1)
-		next := step{kind: wire.KindPullSettled, firstBlock: getChunkStart(first.Chunk)}
-		for int(count) < min(len(digests), vdisk.MaxZeroBlocks/engine.ChunkBlocks) &&
-			digests[count] == (wire.Digest{Chunk: first.Chunk + count, Value: first.Value}) {
-			count++
-			next.endBlock = getChunkStart(first.Chunk + count)
-		}
-		t.steps, digests = append(t.steps, next), digests[count:]
-	}
 }
 
 // pruneSeals forgets the inherited seals once every member has applied the current

@@ -32,6 +32,7 @@ func (d *daemon) runCommits(ctx context.Context) error {
 	onSynced := func() { syncTime = clock.Now() }
 	for {
 		writeBytes = 0
+		d.repairGate.startCommit()
 		d.health.commit.start()
 		position, err := d.engine.CommitAndNotify(onSealed, onSynced)
 		d.health.commit.stop()
@@ -71,6 +72,7 @@ func (d *daemon) runMaintenance(ctx context.Context) {
 			stepDuration = clock.Now() - startTime
 		}
 		d.writes.notifyCapacity()
+		d.repairGate.changed.notifyAll()
 		if err != nil && time.Since(lastErrorTime) > confirmInterval {
 			d.logger.Error("log maintenance failed", "error", err)
 			lastErrorTime = time.Now()

@@ -46,7 +46,7 @@ type Config struct {
 
 // BindFlags declares the command-line flags and sets their defaults.
 func (c *Config) BindFlags(flags *pflag.FlagSet) {
-	c.RepairRate, c.ScrubRate, c.IndexCacheSize = 128<<20, 4<<20, engine.DefaultIndexCacheBytes
+	c.RepairRate, c.ScrubRate, c.IndexCacheSize = replica.DefaultRepairBytesPerSecond, 4<<20, engine.DefaultIndexCacheBytes
 	flags.StringVar(&c.ListenAddress, "listen", "127.0.0.1:7410", "address for hosts and other store nodes")
 	flags.StringVar(&c.AdvertiseAddress, "advertise", "", "address at which others reach this node (default: --listen)")
 	flags.StringSliceVar(&c.ControllerAddresses, "controllers", []string{"127.0.0.1:7400"}, "controller addresses")
@@ -54,7 +54,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "rack or zone; a segment's replicas are in different ones (default: the node alone)")
 	c.MachineID.BindFlag(flags)
 	flags.Var(&c.RepairRate, "repair-rate", "bytes per second that the node may copy from its peers, 0 for no limit")
-	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second of background verification, 0 to disable it")
+	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second of background verification, or more if a pass would take over 7 days; 0 to disable it")
 	flags.DurationVar(&c.ScrubInterval, "scrub-interval", replica.DefaultScrubInterval, "pause between two passes of background verification")
 	flags.Var(&c.LogFileSize, "log-file-size", "size of the log files of a new data directory (default: 8 to 256 MiB, by free space)")
 	flags.Var(&c.IndexCacheSize, "index-cache-size", "memory for recent index entries and cached index pages")

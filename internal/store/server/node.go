@@ -3,7 +3,7 @@
 //
 // Each connection has a reader, which handles or queues requests, and a writer, which
 // collects replies. One goroutine commits the engine's log, one maintains it,
-// one ticks the replicas, one talks to the controller, and three watch the disk.
+// one ticks the replicas, one scrubs, one talks to the controller, and three watch the disk.
 package server
 
 import (
@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodelink"
@@ -38,6 +39,7 @@ type daemon struct {
 
 	reads, writes *scheduler
 	commitSizer   commitSizer
+	repairGate    repairGate
 	// waitingBytes is the sum of connection.waitingBytes.
 	waitingBytes atomic.Int64
 	isCPUBound   atomic.Bool
@@ -76,6 +78,10 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 		ScrubInterval:        config.ScrubInterval,
 	}
 	replicaConfig.RunRead = func(job *replica.ReadJob) { d.readQueue.Submit(job) }
+	replicaConfig.LoadRepairReads = repairReader{d.readQueue, semaphore.NewWeighted(repairReadDepth)}.loadReads
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicaConfig.AdmitRepairWrite = func(payloadBytes int) { d.admitRepairWrite(ctx, payloadBytes) }
 	d.createSchedulers()
 	replicaConfig.OnReadFinished = d.reads.notifyCapacity
 	dialer := link.NewDialer(config.Transport, d.logger)
@@ -88,6 +94,7 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 	defer d.reads.stopWorkers()
 	defer d.writes.stopWorkers()
 	d.registerMetrics()
+	defer cancel() // Before the links close, they must stop waiting for a commit.
 	return d.serve(ctx)
 }
 
@@ -112,6 +119,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { return d.runCommits(ctx) })
 	group.Go(func() error { d.runMaintenance(ctx); return nil })
 	group.Go(func() error { d.runTicks(ctx); return nil })
+	group.Go(func() error { d.runScrub(ctx); return nil })
 	group.Go(func() error { d.monitorLatency(ctx); return nil })
 	group.Go(func() error { d.monitorSpace(ctx); return nil })
 	group.Go(func() error { d.probeDisk(ctx); return nil })

@@ -143,7 +143,7 @@ func (n *Node) ScheduleTick() {
 			return
 		}
 		n.isTickScheduled = false
-		if n.Replica.Tick() {
+		if isScrubbing := n.Replica.TickScrub(); n.Replica.Tick() || isScrubbing {
 			n.ScheduleTick()
 		}
 	})

@@ -58,7 +58,8 @@ const (
 	// Position that the peer remembers of the sender.
 	KindWitness
 	// KindCompare exchanges Body.State and returns Body.Digests from FirstBlock on.
-	// Body.Limit is the highest unsettled version of each side.
+	// Body.Limit is the highest unsettled version of each side. Sequence is the level of the digests,
+	// which the reply may lower. BlockCount, unless it is zero, bounds the range.
 	KindCompare
 	// KindPullSettled returns the settled versions that are higher than those in
 	// the request's Body.Extents, from FirstBlock to the end of its chunk.
