@@ -27,6 +27,8 @@ import (
 
 var usesRelease = flag.Bool("release", false, "run the previous release, to check that the tests detect its faults")
 
+var extraStoreFlags = flag.String("store-flags", "", "flags that are added to every store node")
+
 func TestMain(m *testing.M) {
 	// The tests mostly wait for timers of the daemons.
 	if err := flag.Set("test.parallel", "6"); err != nil {
@@ -68,7 +70,7 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 		},
 		EnableFaults: options.storageLatency > 0, Faults: fault.Settings{Storage: fault.StorageLatency{Latency: options.storageLatency}},
 		Directory: c.directory, HistoryDirectory: options.historyDirectory, InitialProgram: c.program,
-		Flags: map[pki.Role][]string{pki.RoleStore: append([]string{"--log-file-size=512KiB"}, options.storeFlags...), pki.RoleController: options.controllerFlags},
+		Flags: map[pki.Role][]string{pki.RoleStore: slices.Concat([]string{"--log-file-size=512KiB"}, strings.Fields(*extraStoreFlags), options.storeFlags), pki.RoleController: options.controllerFlags},
 	})
 	c.stores = c.GetNodes(pki.RoleStore)
 	c.OperatorBinary = c.program.Binary
