@@ -6,6 +6,9 @@ import (
 	"strconv"
 	"time"
 
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/text"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -14,6 +17,7 @@ import (
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -59,8 +63,8 @@ func (c *Core) stopHeldCopies(placeholder *vm, wait bool) Query[*apiv1.Vm] {
 	for _, h := range holders {
 		sessions[h] = h.session
 	}
-	return Query[*apiv1.Vm]{Topics: []Topic{{vmID: placeholder.Spec.Id}}, Poll: func() (*apiv1.Vm, bool, error) {
-		view := &apiv1.Vm{Spec: &apiv1.VmSpec{Id: placeholder.Spec.Id, Name: formatID(placeholder.Spec.Id)}, State: apiv1.VmState_VM_STATE_STOPPED}
+	return Query[*apiv1.Vm]{Topics: []Topic{{VMID: placeholder.Spec.Id}}, Poll: func() (*apiv1.Vm, bool, error) {
+		view := &apiv1.Vm{Spec: &apiv1.VmSpec{Id: placeholder.Spec.Id, Name: text.FormatID(placeholder.Spec.Id)}, State: apiv1.VmState_VM_STATE_STOPPED}
 		for _, h := range holders {
 			if h.session != sessions[h] {
 				return nil, true, status.Errorf(codes.Aborted, "%s has disconnected, so its copy may remain; repeat the command once it has connected", h.Name)
@@ -85,7 +89,7 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 	vmID := placeholder.Spec.Id
 	defer c.dropUnrequiredCalls(placeholder)
 	if placeholder.stopsHeldCopies {
-		c.config.Sink.Notify(Topic{vmID: vmID})
+		c.config.Sink.Notify(Topic{VMID: vmID})
 	}
 	for _, h := range placeholder.reporters {
 		report := h.reports[vmID]
@@ -108,9 +112,9 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 			break
 		}
 		c.indexGrantedDisks(placeholder, h, reply.Assignment)
-		if reason := truncateReason(err.Error()); reason != placeholder.Reason {
+		if reason := text.TruncateReason(err.Error()); reason != placeholder.Reason {
 			placeholder.Reason = reason
-			c.config.Logger.Warn("a VM that has no record cannot be adopted", "host", h.Name, "vm_id", formatID(vmID), "reason", reason)
+			c.config.Logger.Warn("a VM that has no record cannot be adopted", "host", h.Name, "vm_id", text.FormatID(vmID), "reason", reason)
 		}
 		c.scheduleReconcile(placeholder, c.clock.Now().Add(adoptionRetryDelay))
 	}
@@ -127,7 +131,7 @@ func (c *Core) indexGrantedDisks(placeholder *vm, h *host, assignment *nodepb.As
 		if !c.isGrantOfCopy(assignment.Disks[index].Grant, spec.Id, h, report) {
 			continue
 		}
-		placeholder.hasShownGrant, c.unknownVMsByDisk[spec.Id] = true, addItem(c.unknownVMsByDisk[spec.Id], report.VmId)
+		placeholder.hasShownGrant, c.unknownVMsByDisk[spec.Id] = true, sliceset.Add(c.unknownVMsByDisk[spec.Id], report.VmId)
 	}
 }
 
@@ -223,7 +227,7 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 }
 
 func formatUniqueName(name string, id uint64) string {
-	return name[:min(len(name), maxRenamedPrefixLength)] + "-" + formatID(id)
+	return name[:min(len(name), maxRenamedPrefixLength)] + "-" + text.FormatID(id)
 }
 
 // verifyAssignment returns the records of the assignment's disks. The spec is only the host's
@@ -231,13 +235,13 @@ func formatUniqueName(name string, id uint64) string {
 func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, assignment *nodepb.Assignment) (diskRecords []*record.Disk, err error) {
 	spec := assignment.GetSpec()
 	if spec.GetId() != report.VmId || len(assignment.GetDisks()) != len(spec.ListStoreDisks()) {
-		return nil, fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", formatID(spec.GetId()), len(assignment.GetDisks()), len(spec.ListStoreDisks()))
+		return nil, fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", text.FormatID(spec.GetId()), len(assignment.GetDisks()), len(spec.ListStoreDisks()))
 	}
 	if err := c.validateSpecLimits(spec); err != nil {
 		return nil, err
 	}
 	for index, diskSpec := range spec.ListStoreDisks() {
-		if err := validateName("disk", diskSpec.Name); err != nil && diskSpec != spec.UefiVariablesDisk {
+		if err := apicall.ValidateName("disk", diskSpec.Name); err != nil && diskSpec != spec.UefiVariablesDisk {
 			return nil, err
 		}
 		switch known := c.disks[diskSpec.Id]; {

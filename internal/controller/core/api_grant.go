@@ -5,13 +5,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/grants"
 )
 
 // GrantDisk implements the operator API. A repeated call issues another grant,
 // which is harmless: only its last answer is used.
 func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (*apiv1.GrantDiskResponse, error) {
-	d, err := findByName(&c.disksByName, "disk", request.Name)
+	d, err := apicall.FindByName(&c.disksByName, "disk", request.Name)
 	if err == nil {
 		err = c.checkNotInUse(d)
 	}
@@ -31,10 +32,10 @@ func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (
 func (c *Core) checkNotInUse(d *disk) error {
 	if d.vm != nil && d.vm.grants.IsStale() && !d.vm.IsActive {
 		reason, remedy := c.explainStaleness(d.vm)
-		return newStateError("disk %q may be in use by VM %q: %s; %s", d.Name, d.vm.Spec.Name, reason, remedy)
+		return apicall.NewStateError("disk %q may be in use by VM %q: %s; %s", d.Name, d.vm.Spec.Name, reason, remedy)
 	}
 	if d.vm != nil && d.vm.mayUseDisks() {
-		return newStateError("disk %q is in use by VM %q; stop the VM first", d.Name, d.vm.Spec.Name)
+		return apicall.NewStateError("disk %q is in use by VM %q; stop the VM first", d.Name, d.vm.Spec.Name)
 	}
 	if d.vm != nil {
 		return c.checkNoClaimant(d.vm)

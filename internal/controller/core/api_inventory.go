@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/pki"
 )
@@ -14,15 +16,15 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 	if err != nil {
 		return query, err
 	}
-	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
+	_, err = c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		_, isRefused := c.processRefusals[pki.Identity{Name: h.Name, Role: pki.RoleHost}]
 		if err := h.ConfirmDown(isRefused); err != nil {
 			return 0, err
 		}
-		c.queueHostAndVMs(h)
+		c.scheduler.QueueHostAndVMs(h.schedule)
 		c.grants.AdvanceUnreportedHost()
 		// Any cordoned host may have been waiting for an acknowledgement from h.
-		c.queueCordonedHosts()
+		c.scheduler.QueueCordonedHosts()
 		return 0, nil
 	})
 	if err != nil {
@@ -33,7 +35,7 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 
 // RemoveHost implements the operator API.
 func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {
-	_, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+	_, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		h, err := c.findHost(request.Name)
 		if err != nil {
 			return 0, err
@@ -50,10 +52,11 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 
 // ApproveHosts implements the operator API.
 func (c *Core) ApproveHosts(request *apiv1.ApproveHostsRequest) (*apiv1.ApproveHostsResponse, error) {
-	selectHosts := func() ([]*host, error) { return unwrapHosts(c.Machines.FindMachines(request.Names)) }
-	return &apiv1.ApproveHostsResponse{}, c.mutateHosts(request.RequestId, selectHosts, func(h *host, _ int) {
+	selectHosts := func() ([]*machine.Host, error) { return c.Machines.FindMachines(request.Names) }
+	return &apiv1.ApproveHostsResponse{}, apicall.ApplyToEach(c.requests, request.RequestId, selectHosts, func(approved *machine.Host, _ int) {
+		h := unwrapMachine(approved)
 		h.Approve()
-		c.onHostConnected(h)
-		c.queueHostAndVMs(h)
+		c.scheduler.OnHostConnected(h.schedule)
+		c.scheduler.QueueHostAndVMs(h.schedule)
 	})
 }

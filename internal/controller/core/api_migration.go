@@ -7,6 +7,9 @@ import (
 	"strconv"
 	"time"
 
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/text"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -18,30 +21,16 @@ import (
 
 const (
 	defaultMaxAttemptCount = 3
-	maxAttemptCount        = 100
 	cancelledMoveReason    = "the request was cancelled"
 	// maxClockSkew is the assumed difference between two leaders' clocks. It only bounds a scan.
 	maxClockSkew = time.Minute
 )
 
-func validateOptions(options *apiv1.HandoffOptions) error {
-	_, isModeKnown := apiv1.HandoffMode_name[int32(options.GetMode())]
-	switch {
-	case !isModeKnown:
-		return newInvalidError("options.mode %d is unknown", options.Mode)
-	case options.GetMaxPauseNs() < 0:
-		return newInvalidError("options.max_pause_ns is %d, expected zero or more", options.MaxPauseNs)
-	case options.GetWaitForBarrier():
-		return newInvalidError("options.wait_for_barrier must be false; only a synchronized drain has a barrier")
-	}
-	return nil
-}
-
 // MigrateVM implements the operator API.
 func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateVmResponse], error) {
 	requestID := cmp.Or(request.RequestId, c.newID())
 	vmID, err := c.mutateVM(requestID, request.Name, func(v *vm) error {
-		if err := cmp.Or(validateOptions(request.Options), c.checkThrottleOption(request.Options), c.checkMove(v, request)); err != nil {
+		if err := cmp.Or(apicall.ValidateOptions(request.Options), c.scheduler.CheckThrottleOption(request.Options), c.checkMove(v, request)); err != nil {
 			return err
 		}
 		if c.canSupersedeAttempt(v) {
@@ -90,24 +79,24 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 		}
 		return response, nil
 	}
-	return Query[*apiv1.MigrateVmResponse]{Topics: []Topic{{vmID: vmID}}, Poll: poll, AddArchived: addArchived}, err
+	return Query[*apiv1.MigrateVmResponse]{Topics: []Topic{{VMID: vmID}}, Poll: poll, AddArchived: addArchived}, err
 }
 
 func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 	switch owner := c.getOwner(v); {
-	case request.MaxAttemptCount > maxAttemptCount:
-		return newInvalidError("max_attempt_count is %d, expected at most %d", request.MaxAttemptCount, maxAttemptCount)
+	case request.MaxAttemptCount > apicall.MaxAttemptCount:
+		return apicall.NewInvalidError("max_attempt_count is %d, expected at most %d", request.MaxAttemptCount, apicall.MaxAttemptCount)
 	case (v.attempt != nil || v.Move != nil) && !c.canSupersedeAttempt(v):
-		return newStateError("VM %q is already migrating", request.Name)
+		return apicall.NewStateError("VM %q is already migrating", request.Name)
 	case v.state != apiv1.VmState_VM_STATE_RUNNING:
-		return newStateError("VM %q is not running", request.Name)
+		return apicall.NewStateError("VM %q is not running", request.Name)
 	case owner.IsUnreachable():
-		return newStateError("VM %q is on %s, which is disconnected", request.Name, owner.Name)
+		return apicall.NewStateError("VM %q is on %s, which is disconnected", request.Name, owner.Name)
 	case request.Destination == owner.Name:
-		return newStateError("VM %q is already on %s", request.Name, owner.Name)
+		return apicall.NewStateError("VM %q is already on %s", request.Name, owner.Name)
 	}
-	if err := c.checkVMOptions(v, request.Options); err != nil {
-		return newStateError("VM %q: %v", request.Name, err)
+	if err := c.scheduler.CheckVMOptions(&v.schedule, request.Options); err != nil {
+		return apicall.NewStateError("VM %q: %v", request.Name, err)
 	}
 	err := c.checkPlacement(v, request.Destination)
 	if a := v.attempt; a != nil && status.Code(err) == codes.ResourceExhausted && cmp.Or(request.Destination, a.Source) == a.Source &&
@@ -120,7 +109,7 @@ func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 // listRequestAttempts scans the resident attempts back to the time of the request.
 func (c *Core) listRequestAttempts(requestID uint64) []*apiv1.Migration {
 	var views []*apiv1.Migration
-	requestUnixNs := c.requests.byID[requestID].GetCreateUnixNs()
+	requestUnixNs := c.requests.Get(requestID).GetCreateUnixNs()
 	c.residentAttempts.Reverse(func(_ uint64, a *attempt) bool {
 		if a.RequestId == requestID {
 			views = append(views, c.buildMigrationView(a))
@@ -133,11 +122,11 @@ func (c *Core) listRequestAttempts(requestID uint64) []*apiv1.Migration {
 }
 
 func newMissingMigrationError(id uint64) error {
-	return status.Errorf(codes.NotFound, "migration %s does not exist", formatID(id))
+	return status.Errorf(codes.NotFound, "migration %s does not exist", text.FormatID(id))
 }
 
 func newEndedMigrationError(id uint64) error {
-	return newStateError("migration %s has already ended", formatID(id))
+	return apicall.NewStateError("migration %s has already ended", text.FormatID(id))
 }
 
 // GetMigration implements the operator API.
@@ -166,11 +155,11 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 	if a == nil {
 		if query, err = c.GetMigration(&apiv1.GetMigrationRequest{Id: request.Id}); err == nil {
 			// For an archived attempt, only the repetition of an applied request succeeds.
-			_, err = c.applyOnce(request.RequestId, func() (uint64, error) { return 0, newEndedMigrationError(request.Id) })
+			_, err = c.requests.ApplyOnce(request.RequestId, func() (uint64, error) { return 0, newEndedMigrationError(request.Id) })
 		}
 		return query, err
 	}
-	cancelledID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+	cancelledID, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		v, hasRetries := c.vms[a.VmId], c.hasRetries(a)
 		if isFinal(a.State) && !hasRetries {
 			return 0, newEndedMigrationError(a.Id)
@@ -187,28 +176,28 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 	})
 	// The outcome is that of the open retry, which may have released the VM already.
 	a = cmp.Or(c.attempts[cancelledID], a)
-	return Query[*apiv1.Migration]{Topics: []Topic{{vmID: a.VmId}}, Poll: func() (*apiv1.Migration, bool, error) {
+	return Query[*apiv1.Migration]{Topics: []Topic{{VMID: a.VmId}}, Poll: func() (*apiv1.Migration, bool, error) {
 		return c.buildMigrationView(a), !request.Wait || isFinal(a.State) || a.isInDoubt(), nil
 	}}, err
 }
 
 // ResolveMigration implements the operator API.
 func (c *Core) ResolveMigration(request *apiv1.ResolveMigrationRequest) (Query[*apiv1.Vm], error) {
-	vmID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+	vmID, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		a := c.attempts[request.Id]
 		switch {
 		case a == nil && c.archives.Find(request.Id) == nil:
 			return 0, newMissingMigrationError(request.Id)
 		case !request.Restart:
-			return 0, newInvalidError("restart must be true: resolving discards the guest's memory and its pending requests")
+			return 0, apicall.NewInvalidError("restart must be true: resolving discards the guest's memory and its pending requests")
 		case a == nil:
-			return 0, newStateError("migration %s is not in doubt: it has ended", formatID(request.Id))
+			return 0, apicall.NewStateError("migration %s is not in doubt: it has ended", text.FormatID(request.Id))
 		case !a.isInDoubt():
-			return 0, newStateError("migration %s is not in doubt: its state is %s", formatID(a.Id), a.State)
+			return 0, apicall.NewStateError("migration %s is not in doubt: its state is %s", text.FormatID(a.Id), a.State)
 		}
 		v := c.vms[a.VmId]
 		if v.Stop != nil {
-			return 0, newStateError("VM %q is stopping; a forced stop discards its paused copy", a.VmName)
+			return 0, apicall.NewStateError("VM %q is stopping; a forced stop discards its paused copy", a.VmName)
 		}
 		a.edit().IsDiscardRequested = true
 		v.edit().Move = nil
@@ -262,7 +251,7 @@ func (c *Core) ListMigrations(request *apiv1.ListMigrationsRequest) (query Query
 
 // newPageScan selects the attempts of the requested page, and the first one of the next page.
 func newPageScan(request *apiv1.ListMigrationsRequest) (archive.Scan, error) {
-	pageSize, err := getPageSize(request.Page)
+	pageSize, err := apicall.GetPageSize(request.Page)
 	scan := archive.Scan{
 		MinSequence: request.AfterSequence, MaxSequence: math.MaxUint64, IsDescending: request.NewestFirst, MaxCount: pageSize + 1,
 		Matches: func(m *apiv1.Migration) bool { return archive.MatchesFilter(m, request) },
@@ -273,7 +262,7 @@ func newPageScan(request *apiv1.ListMigrationsRequest) (archive.Scan, error) {
 	}
 	switch startSequence, err := strconv.ParseUint(token, 10, 64); {
 	case err != nil:
-		return scan, newInvalidError("page token %.100q is not from a list of migrations", token)
+		return scan, apicall.NewInvalidError("page token %.100q is not from a list of migrations", token)
 	case scan.IsDescending:
 		scan.MaxSequence = startSequence
 	default:

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
@@ -16,10 +17,10 @@ import (
 func newSurveyQuery[T any](c *Core, diskID uint64, apply func(*segments.Survey) (T, error)) Query[T] {
 	var result T
 	var resultErr error
-	isReady, topic := false, Topic{diskID: diskID}
+	isReady, topic := false, Topic{DiskID: diskID}
 	c.storage.StartSurvey(diskID, func(survey *segments.Survey, err error) {
 		if isReady = true; err != nil {
-			resultErr = newStateError("%v", err)
+			resultErr = apicall.NewStateError("%v", err)
 		} else {
 			result, resultErr = apply(survey)
 		}
@@ -30,10 +31,10 @@ func newSurveyQuery[T any](c *Core, diskID uint64, apply func(*segments.Survey) 
 
 // RecoverDisk implements the operator API.
 func (c *Core) RecoverDisk(request *apiv1.RecoverDiskRequest) (query Query[*apiv1.RecoveryPlan], err error) {
-	if c.requests.byID[request.RequestId] != nil {
+	if c.requests.Get(request.RequestId) != nil {
 		return NewReadyQuery(&apiv1.RecoveryPlan{ConfirmationCode: request.ConfirmationCode, IsApplied: true}), nil
 	}
-	d, err := findByName(&c.disksByName, "disk", request.Name)
+	d, err := apicall.FindByName(&c.disksByName, "disk", request.Name)
 	if err != nil {
 		return query, err
 	}
@@ -45,7 +46,7 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 		return nil, status.Errorf(codes.NotFound, "disk %q has been deleted", d.Name)
 	}
 	if d.IsDeleted() {
-		return nil, newStateError("%s", d.DescribeWait())
+		return nil, apicall.NewStateError("%s", d.DescribeWait())
 	}
 	if err := c.checkNotInUse(d); err != nil {
 		return nil, err
@@ -57,15 +58,15 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	plan, err := c.storage.PlanRecovery(d.Disk, survey, request.Survivors)
 	switch {
 	case err != nil:
-		return nil, newStateError("%v", err)
+		return nil, apicall.NewStateError("%v", err)
 	case len(plan.View.Segments) == 0:
 		return plan.View, nil
 	case request.ConfirmationCode == "":
 		return plan.View, nil
 	case !strings.EqualFold(request.ConfirmationCode, plan.View.ConfirmationCode):
-		return nil, newStateError("confirmation_code %.100q is not that of the current plan for disk %q; read the plan again", request.ConfirmationCode, d.Name)
+		return nil, apicall.NewStateError("confirmation_code %.100q is not that of the current plan for disk %q; read the plan again", request.ConfirmationCode, d.Name)
 	}
-	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
+	_, err = c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		c.config.Logger.Warn("an operator has confirmed the recovery of a disk", "disk", d.Name, "segments", len(plan.View.Segments))
 		d.ledger.ApplyRecovery(permit, survey, plan)
 		return d.Id, nil
@@ -76,14 +77,14 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 
 // ListOrphanDisks implements the operator API.
 func (c *Core) ListOrphanDisks(request *apiv1.ListOrphanDisksRequest) (*apiv1.ListOrphanDisksResponse, error) {
-	views, token, err := listPage(c.storage.ListOrphanDisks(), request.Page, "", func(view *apiv1.OrphanDisk) *apiv1.OrphanDisk { return view })
+	views, token, err := apicall.ListPage(c.storage.ListOrphanDisks(), request.Page, "", func(view *apiv1.OrphanDisk) *apiv1.OrphanDisk { return view })
 	return &apiv1.ListOrphanDisksResponse{Disks: views, NextPageToken: token}, err
 }
 
 // AdoptDisk implements the operator API.
 func (c *Core) AdoptDisk(request *apiv1.AdoptDiskRequest) (query Query[*apiv1.Disk], err error) {
 	query = newSurveyQuery(c, request.DiskId, func(survey *segments.Survey) (*apiv1.Disk, error) {
-		_, err := c.applyOnce(request.RequestId, func() (uint64, error) { return request.DiskId, c.adoptDisk(survey, request) })
+		_, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) { return request.DiskId, c.adoptDisk(survey, request) })
 		return nil, err
 	})
 	pollAdoption := query.Poll

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/segments"
 )
@@ -18,7 +19,7 @@ const maxMaintenanceDuration = 7 * 24 * time.Hour
 
 // CreateDisk implements the operator API.
 func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.Disk], err error) {
-	diskID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+	diskID, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		if err := c.validateNewDisk(request.Name, request.SizeBytes); err != nil {
 			return 0, err
 		}
@@ -41,13 +42,13 @@ func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.
 
 // DeleteDisk implements the operator API.
 func (c *Core) DeleteDisk(request *apiv1.DeleteDiskRequest) (query Query[*apiv1.DeleteDiskResponse], err error) {
-	_, err = c.applyOnce(request.RequestId, func() (uint64, error) {
-		d, err := findByName(&c.disksByName, "disk", request.Name)
+	_, err = c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
+		d, err := apicall.FindByName(&c.disksByName, "disk", request.Name)
 		if err != nil {
 			return 0, err
 		}
 		if d.vm != nil {
-			return 0, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
+			return 0, apicall.NewStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
 		permit, err := d.ledger.Authorize(grants.ForDeletion)
 		if err != nil {
@@ -75,7 +76,7 @@ func (c *Core) ListDisks(request *apiv1.ListDisksRequest) (*apiv1.ListDisksRespo
 			index.Set(d.Name, d)
 		}
 	}
-	views, token, err := listPage(index, request.Page, request.NamePrefix, func(d *disk) *apiv1.Disk {
+	views, token, err := apicall.ListPage(index, request.Page, request.NamePrefix, func(d *disk) *apiv1.Disk {
 		if !d.isListed(request.NamePrefix) {
 			return nil
 		}
@@ -86,7 +87,7 @@ func (c *Core) ListDisks(request *apiv1.ListDisksRequest) (*apiv1.ListDisksRespo
 
 // ListStores implements the operator API.
 func (c *Core) ListStores(request *apiv1.ListStoresRequest) (*apiv1.ListStoresResponse, error) {
-	views, token, err := listPage(c.storage.GetStores(), request.Page, request.NamePrefix, c.storage.BuildStoreView)
+	views, token, err := apicall.ListPage(c.storage.GetStores(), request.Page, request.NamePrefix, c.storage.BuildStoreView)
 	return &apiv1.ListStoresResponse{Stores: views, NextPageToken: token}, err
 }
 
@@ -125,7 +126,7 @@ func (c *Core) ConfirmStoreDown(request *apiv1.ConfirmStoreDownRequest) (Query[*
 func (c *Core) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (query Query[*apiv1.Store], err error) {
 	duration := time.Duration(request.DurationNs)
 	if duration < 0 || duration > maxMaintenanceDuration {
-		return query, newInvalidError("the duration is %s, expected 0 to %s", duration, maxMaintenanceDuration)
+		return query, apicall.NewInvalidError("the duration is %s, expected 0 to %s", duration, maxMaintenanceDuration)
 	}
 	return c.changeStore(request.RequestId, request.Name, func(s *segments.Store) error {
 		// A node that has no stream to the leader may still serve hosts.
@@ -146,8 +147,8 @@ func (c *Core) changeStore(requestID uint64, name string, change func(*segments.
 	if !exists {
 		return query, status.Errorf(codes.NotFound, "store %.100q does not exist; a store node joins when `drainless store run` first connects", name)
 	}
-	if _, err := c.applyOnce(requestID, func() (uint64, error) { return 0, change(s) }); err != nil {
-		return query, newStateError("%v", err)
+	if _, err := c.requests.ApplyOnce(requestID, func() (uint64, error) { return 0, change(s) }); err != nil {
+		return query, apicall.NewStateError("%v", err)
 	}
 	return newImmediateQuery(func() *apiv1.Store { return c.storage.BuildStoreView(s) })
 }

@@ -6,6 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/machine"
+	"drainless/internal/controller/core/text"
+
 	"github.com/tidwall/btree"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -29,11 +33,11 @@ const (
 	guestCallRetryDelay = 100 * time.Millisecond
 )
 
-func (c *Core) findVM(name string) (*vm, error) { return findByName(&c.vmsByName, "VM", name) }
+func (c *Core) findVM(name string) (*vm, error) { return apicall.FindByName(&c.vmsByName, "VM", name) }
 
 // mutateVM applies mutate once to the VM with name, and returns the VM's id.
 func (c *Core) mutateVM(requestID uint64, name string, mutate func(*vm) error) (uint64, error) {
-	return c.applyOnce(requestID, func() (uint64, error) {
+	return c.requests.ApplyOnce(requestID, func() (uint64, error) {
 		v, err := c.findVM(name)
 		if err != nil {
 			return 0, err
@@ -45,7 +49,7 @@ func (c *Core) mutateVM(requestID uint64, name string, mutate func(*vm) error) (
 
 // newVMQuery returns the VM, after checkDone has reported true or an error if wait is set.
 func (c *Core) newVMQuery(vmID uint64, wait bool, checkDone func(*vm) (bool, error)) Query[*apiv1.Vm] {
-	return Query[*apiv1.Vm]{Topics: []Topic{{vmID: vmID}}, Poll: func() (*apiv1.Vm, bool, error) {
+	return Query[*apiv1.Vm]{Topics: []Topic{{VMID: vmID}}, Poll: func() (*apiv1.Vm, bool, error) {
 		v := c.vms[vmID]
 		if v == nil {
 			return nil, true, status.Error(codes.NotFound, "the VM has been deleted")
@@ -68,19 +72,19 @@ func checkStarted(v *vm) (bool, error) {
 
 // CreateVM implements the operator API.
 func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error) {
-	vmID, err := c.applyOnce(request.RequestId, func() (uint64, error) {
+	vmID, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		spec, err := c.completeSpec(request.Spec)
 		if err = cmp.Or(err, c.checkVMSettings(request.Labels, request.MaxPauseNs)); err != nil {
 			return 0, err
 		}
 		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
-			spec.Pool = h.getPool()
+			spec.Pool = h.Labels[machine.PoolLabel]
 		}
 		value := &record.Vm{Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), AutoRestart: request.AutoRestart, Labels: request.Labels, MaxPauseNs: request.MaxPauseNs, MaxThrottle: request.MaxThrottle}
-		if err := c.checkMaxThrottle(request.MaxThrottle); err != nil {
+		if err := c.scheduler.CheckMaxThrottle(request.MaxThrottle); err != nil {
 			return 0, err
 		}
-		if err := c.checkPlacement(&vm{Vm: value, vmSchedule: vmSchedule{group: c.groups[spec.Group]}}, request.Host); err != nil {
+		if err := c.checkPlacement(c.newVM(value), request.Host); err != nil {
 			return 0, err
 		}
 		spec.Id = c.newID()
@@ -101,20 +105,20 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 
 // validateSpecLimits checks the part of a spec that names no other object than its group.
 func (c *Core) validateSpecLimits(spec *apiv1.VmSpec) error {
-	if err := validateName("VM", spec.GetName()); err != nil {
+	if err := apicall.ValidateName("VM", spec.GetName()); err != nil {
 		return err
 	}
 	switch {
 	case spec.MemoryBytes == 0 || spec.MemoryBytes > maxMemoryBytes:
-		return newInvalidError("memory_bytes is %d, expected 1 to %d", spec.MemoryBytes, uint64(maxMemoryBytes))
+		return apicall.NewInvalidError("memory_bytes is %d, expected 1 to %d", spec.MemoryBytes, uint64(maxMemoryBytes))
 	case spec.VcpuCount > maxVCPUCount:
-		return newInvalidError("vcpu_count is %d, expected at most %d", spec.VcpuCount, maxVCPUCount)
+		return apicall.NewInvalidError("vcpu_count is %d, expected at most %d", spec.VcpuCount, maxVCPUCount)
 	case len(spec.Disks) == 0 || len(spec.Disks) > maxDisksPerVM:
-		return newInvalidError("the VM has %d disks, expected 1 to %d", len(spec.Disks), maxDisksPerVM)
+		return apicall.NewInvalidError("the VM has %d disks, expected 1 to %d", len(spec.Disks), maxDisksPerVM)
 	case proto.Size(spec) > maxSpecBytes:
-		return newInvalidError("the spec has %d bytes, expected at most %d", proto.Size(spec), maxSpecBytes)
+		return apicall.NewInvalidError("the spec has %d bytes, expected at most %d", proto.Size(spec), maxSpecBytes)
 	}
-	return c.validateGroup(spec.Group)
+	return c.scheduler.ValidateGroup(spec.Group)
 }
 
 // completeSpec validates a requested spec, and returns a copy with its defaults
@@ -133,7 +137,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		diskSpec.Id, diskSpec.Name = 0, cmp.Or(diskSpec.Name, fmt.Sprintf("%s-%d", spec.Name, index))
 		diskSpec.QueueCount, diskSpec.QueueDepth = cmp.Or(diskSpec.QueueCount, defaultQueueCount), cmp.Or(diskSpec.QueueDepth, defaultQueueDepth)
 		if slices.ContainsFunc(spec.Disks[:index], func(other *apiv1.DiskSpec) bool { return other.Name == diskSpec.Name }) {
-			return nil, newInvalidError("the VM names disk %q twice", diskSpec.Name)
+			return nil, apicall.NewInvalidError("the VM names disk %q twice", diskSpec.Name)
 		}
 		if diskSpec.SizeBytes != 0 {
 			if err := c.validateNewDisk(diskSpec.Name, diskSpec.SizeBytes); err != nil {
@@ -141,12 +145,12 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 			}
 			continue
 		}
-		d, err := findByName(&c.disksByName, "disk", diskSpec.Name)
+		d, err := apicall.FindByName(&c.disksByName, "disk", diskSpec.Name)
 		if err != nil {
 			return nil, err
 		}
 		if d.vm != nil {
-			return nil, newStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
+			return nil, apicall.NewStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
 		_, err = d.ledger.Authorize(grants.ForGrant)
 		if err = cmp.Or(err, d.ledger.EnsureImportComplete()); err != nil {
@@ -155,7 +159,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		diskSpec.Id, diskSpec.SizeBytes = d.Id, d.SizeBytes
 	}
 	if err := c.config.ValidateSpec(spec); err != nil {
-		return nil, newInvalidError("VM %q: %v", spec.Name, err)
+		return nil, apicall.NewInvalidError("VM %q: %v", spec.Name, err)
 	}
 	return spec, cmp.Or(c.checkVariablesDiskFits(spec), c.completeNICs(spec))
 }
@@ -163,7 +167,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 // checkPlacement refuses a request at once if no host, or not the requested one, can take the VM.
 func (c *Core) checkPlacement(v *vm, requestedName string) error {
 	if requestedName == "" {
-		if _, err := c.chooseHost(v, "", nil); err != nil {
+		if _, err := c.scheduler.ChooseHost(&v.schedule, "", nil); err != nil {
 			return status.Error(codes.ResourceExhausted, err.Error())
 		}
 		return nil
@@ -173,11 +177,11 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 	case err != nil:
 		return err
 	case h.IsUnreachable():
-		return newStateError("host %s is disconnected", h.Name)
+		return apicall.NewStateError("host %s is disconnected", h.Name)
 	case h.IsOutOfService():
-		return newStateError("host %s is cordoned", h.Name)
+		return apicall.NewStateError("host %s is cordoned", h.Name)
 	}
-	if err := c.checkHostCapacity(h, v); err != nil {
+	if err := c.scheduler.CheckHostCapacity(h.schedule, &v.schedule); err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return nil
@@ -188,13 +192,13 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) (err error) {
 		switch a := v.attempt; {
 		case v.Stop != nil:
-			return newStateError("VM %q is stopping", request.Name)
+			return apicall.NewStateError("VM %q is stopping", request.Name)
 		case v.Start != nil || c.getOwnerReport(v).GetState() == copyRunning:
 			v.grants.AllowStart()
 			return nil
 		case a != nil && a.source.reports[v.Spec.Id].GetState() == copyReleased:
-			return newStateError("VM %q is paused by migration %s; `migration resolve %s --restart` discards that copy and starts it",
-				request.Name, formatID(a.Id), formatID(a.Id))
+			return apicall.NewStateError("VM %q is paused by migration %s; `migration resolve %s --restart` discards that copy and starts it",
+				request.Name, text.FormatID(a.Id), text.FormatID(a.Id))
 		case !v.IsActive && a == nil:
 			err = cmp.Or(v.grants.EnsureImportsComplete(), c.checkPlacement(v, request.Host))
 		case request.Host != "":
@@ -212,14 +216,14 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmResponse], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
 		if v.Stop.GetDeleteVm() && v.Stop.DeleteDisks != request.DeleteDisks {
-			return newStateError("VM %q is already being deleted with delete_disks=%t, which cannot change", request.Name, v.Stop.DeleteDisks)
+			return apicall.NewStateError("VM %q is already being deleted with delete_disks=%t, which cannot change", request.Name, v.Stop.DeleteDisks)
 		}
 		if !request.Force && (v.IsActive || v.Start != nil || v.attempt != nil) {
-			return newStateError("VM %q is not stopped; stop it first, or use force", request.Name)
+			return apicall.NewStateError("VM %q is not stopped; stop it first, or use force", request.Name)
 		}
 		if !request.Force && v.grants.IsStale() {
 			reason, remedy := c.explainStaleness(v)
-			return newStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
+			return apicall.NewStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
 		}
 		if !request.Force {
 			if _, err := v.grants.AuthorizeStop(request.DeleteDisks); err != nil {
@@ -231,7 +235,7 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 		stop.Force, stop.Restart, stop.DeleteVm, stop.DeleteDisks = true, false, true, request.DeleteDisks
 		return nil
 	})
-	return Query[*apiv1.DeleteVmResponse]{Topics: []Topic{{vmID: vmID}}, Poll: func() (*apiv1.DeleteVmResponse, bool, error) {
+	return Query[*apiv1.DeleteVmResponse]{Topics: []Topic{{VMID: vmID}}, Poll: func() (*apiv1.DeleteVmResponse, bool, error) {
 		return &apiv1.DeleteVmResponse{}, c.vms[vmID] == nil, nil
 	}}, err
 }
@@ -251,7 +255,7 @@ func (c *Core) ListVMs(request *apiv1.ListVmsRequest) (*apiv1.ListVmsResponse, e
 	if err != nil {
 		return nil, err
 	}
-	views, token, err := listPage(index, request.Page, request.NamePrefix, func(v *vm) *apiv1.Vm {
+	views, token, err := apicall.ListPage(index, request.Page, request.NamePrefix, func(v *vm) *apiv1.Vm {
 		switch {
 		case len(request.States) > 0 && !slices.Contains(request.States, v.shownState):
 		case request.Host != "" && c.getShownHost(v) != c.hosts[request.Host]:
@@ -277,7 +281,9 @@ func (c *Core) selectListedVMs(request *apiv1.ListVmsRequest) (index *btree.Map[
 	case request.LostInWaveId != 0:
 		vms, err = c.listLostVMs(request.LostInWaveId)
 	case request.Host != "":
-		vms = c.hosts[request.Host].vms
+		for _, bound := range c.hosts[request.Host].schedule.ListVMs() {
+			vms = append(vms, c.vms[bound.Spec.Id])
+		}
 	default:
 		return &c.vmsByName, nil
 	}
@@ -296,7 +302,7 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 		return query, err
 	}
 	if _, ok := apiv1.GuestAction_name[int32(request.Action)]; !ok {
-		return query, newInvalidError("action %d is unknown", request.Action)
+		return query, apicall.NewInvalidError("action %d is unknown", request.Action)
 	}
 	if err := c.checkConsoleInput(v, request); err != nil {
 		return query, err
@@ -321,9 +327,9 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 		c.scheduleReconcile(v, deadline)
 		switch {
 		case v.isDeleted || !v.IsActive && v.attempt == nil && v.Start == nil:
-			return nil, true, newStateError("VM %q is not running: %s", request.Name, cmp.Or(reason, "it is stopped"))
+			return nil, true, apicall.NewStateError("VM %q is not running: %s", request.Name, cmp.Or(reason, "it is stopped"))
 		case c.clock.IsDeadlineReached(deadline):
-			return nil, true, newStateError("VM %q has not answered within %s: %s", request.Name, guestCallTimeout, cmp.Or(reason, lastError))
+			return nil, true, apicall.NewStateError("VM %q has not answered within %s: %s", request.Name, guestCallTimeout, cmp.Or(reason, lastError))
 		case k.reply != nil:
 			lastError = k.reply.Error
 			if retryTime := k.replyTime.Add(guestCallRetryDelay); !c.clock.IsDeadlineReached(retryTime) {
@@ -350,9 +356,20 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 					VmId: v.Spec.Id, Action: request.Action, RequestId: request.RequestId, ConsoleOffset: request.ConsoleOffset, ConsoleInput: request.ConsoleInput,
 				}}}
 			})
-			c.endGroup()
+			c.writes.Flush()
 		}
 		return nil, false, nil
 	}
-	return Query[*apiv1.GuestStatus]{Topics: []Topic{{vmID: v.Spec.Id}}, Poll: poll}, nil
+	return Query[*apiv1.GuestStatus]{Topics: []Topic{{VMID: v.Spec.Id}}, Poll: poll}, nil
+}
+
+// listLostVMs returns the VMs that are lost now, and last ran on a host of the wave or one that it has touched.
+func (c *Core) listLostVMs(waveID uint64) ([]*vm, error) {
+	isSelected, err := c.scheduler.NewLossFilter(waveID)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(c.vmsByName.Values(), func(v *vm) bool {
+		return v.state != apiv1.VmState_VM_STATE_LOST || v.Owner == nil || !isSelected(v.Owner.Host)
+	}), nil
 }

@@ -3,6 +3,9 @@ package core
 import (
 	"time"
 
+	"drainless/internal/controller/core/text"
+	"drainless/internal/controller/core/wave"
+
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
@@ -26,10 +29,7 @@ const (
 	// attempt. Only an etcd restored from backup, whose attempt ended long ago, reaches it.
 	silentSourceTimeout = 15 * time.Second
 	// arrivalDelay is how long the destination's report may trail the source's result.
-	arrivalDelay      = 3 * time.Second
-	maxAttemptBackoff = 5 * time.Second
-	// avoidedDestinationCount is how many failed destinations a retry avoids.
-	avoidedDestinationCount = 3
+	arrivalDelay = 3 * time.Second
 )
 
 type attempt struct {
@@ -38,9 +38,7 @@ type attempt struct {
 	writes *writes.Group
 	// destination is nil for an attempt that this controller did not start.
 	source, destination *host
-	// wave is nil unless the attempt is open and belongs to one.
-	wave *wave
-	slot slotState
+	schedule            wave.Attempt
 	// isReopened is set if the attempt has been final before.
 	isReopened bool
 }
@@ -65,7 +63,7 @@ func (a *attempt) getRecord() *record.Attempt {
 }
 
 func (c *Core) addAttempt(stored *record.Attempt) *attempt {
-	a := &attempt{Migration: stored.Migration, stored: stored, writes: c.writes}
+	a := &attempt{Migration: stored.Migration, stored: stored, writes: c.writes, schedule: c.scheduler.NewAttempt(stored)}
 	c.attempts[a.Id] = a
 	c.residentAttempts.Load(a.Sequence, a)
 	c.lastSequence = max(c.lastSequence, a.Sequence)
@@ -82,10 +80,7 @@ func (c *Core) openAttempt(v *vm, a *attempt) {
 	}
 	v.attempt = a
 	c.openAttempts.Set(a.Sequence, a)
-	if a.wave = c.getWave(a.DrainId); a.wave != nil {
-		a.wave.attempts.Set(a.Sequence, a)
-		c.setSlot(a, slotPreparing)
-	}
+	c.scheduler.OnAttemptOpened(&a.schedule, a.source.getSchedule(), a.destination.getSchedule())
 	c.updateIndexes(v)
 	c.vmQueue.Push(v)
 }
@@ -158,7 +153,7 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		if a.Result.ProtoReflect().SetUnknown(nil); a.Result.Metrics != nil {
 			a.Result.Metrics.ProtoReflect().SetUnknown(nil)
 		}
-		a.Result.Reason, a.Result.Destination = truncateReason(result.Reason), truncateReason(result.Destination)
+		a.Result.Reason, a.Result.Destination = text.TruncateReason(result.Reason), text.TruncateReason(result.Destination)
 		a.SentBytes = max(a.SentBytes, result.Metrics.GetSentBytes())
 		a.correctPause()
 		if !isFinal(a.State) {
@@ -166,7 +161,7 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		}
 	}
 	c.acknowledgeResult(h, result)
-	c.endGroup()
+	c.writes.Flush()
 }
 
 // correctPause extends the pause to the guest's first step, if the source may have ended it at a disk's
@@ -200,7 +195,7 @@ func (c *Core) advanceAttempt(v *vm) {
 			a.stored.IsHeld, a.HoldNs, a.ForwardedCompletionCount = true, report.HoldNs, report.ForwardedCompletionCount
 		}
 	}
-	if c.canSupersedeAttempt(v) && c.getDrainingWave(v) != nil {
+	if c.canSupersedeAttempt(v) && c.scheduler.GetDrainingWave(&v.schedule) != nil {
 		c.supersedeAttempt(v)
 		return
 	}
@@ -223,15 +218,15 @@ func (c *Core) advanceAttempt(v *vm) {
 	a.State = state
 	if a.State != previousState && a.isInDoubt() {
 		c.config.Logger.Warn("a VM is paused by a handoff in doubt",
-			"vm", a.VmName, "migration_id", formatID(a.Id), "state", a.State.String())
+			"vm", a.VmName, "migration_id", text.FormatID(a.Id), "state", a.State.String())
 		// A source that merely has not answered yet has paused nothing.
 		if !isSourceSettled || !v.IsActive {
-			c.countLongPause(a)
+			c.scheduler.CountLongPause(&a.schedule)
 		}
 		// A new leader must show this even while the source is disconnected.
 		a.edit().Migration.State = state
 	}
-	c.updateSlot(a)
+	c.scheduler.UpdateSlot(&a.schedule, c.hasTimedOut(a))
 }
 
 // advanceSource drives a source that has reported no result, and reports whether it never will.
@@ -342,10 +337,32 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 		v.edit().Move = nil
 		c.reportIfLost(v, a) // The copy may have ended before the source's result came.
 	case v.IsActive:
-		c.config.Logger.Info("an attempt has failed", "vm", a.VmName, "migration_id", formatID(a.Id), "reason", reason)
+		c.config.Logger.Info("an attempt has failed", "vm", a.VmName, "migration_id", text.FormatID(a.Id), "reason", reason)
 		c.recordMoveFailure(v, a)
 	default:
 		c.reportIfLost(v, a)
 	}
-	c.onAttemptClosed(v, a)
+	c.scheduler.OnAttemptClosed(&v.schedule, &a.schedule)
+}
+
+func (c *Core) requireBarrierCall(v *vm, a *attempt) *call {
+	return c.requireCall(v, callKey{host: a.source, kind: callReleaseBarrier, number: a.Id})
+}
+
+// newBarrierCommand states the pause time also as a delay, since a host's clock may differ from the leader's.
+func (c *Core) newBarrierCommand(attemptIDs []uint64, pauseUnixNs int64) *nodepb.HostCommand {
+	return &nodepb.HostCommand{Body: &nodepb.HostCommand_ReleaseBarrier{
+		ReleaseBarrier: &nodepb.ReleaseBarrier{AttemptIds: attemptIDs, PauseUnixNs: pauseUnixNs, DelayNs: max(0, pauseUnixNs-c.clock.Now().UnixNano())},
+	}}
+}
+
+// limitThrottle returns options, or a copy with the VM's lower limit.
+func (v *vm) limitThrottle(options *apiv1.HandoffOptions) *apiv1.HandoffOptions {
+	if v.MaxThrottle == nil || *v.MaxThrottle >= options.GetMaxThrottleOrDefault() {
+		return options
+	}
+	limited := &apiv1.HandoffOptions{}
+	proto.Merge(limited, options)
+	limited.MaxThrottle = v.MaxThrottle
+	return limited
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/archive"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
 const (
@@ -135,4 +137,26 @@ func (c *Core) evictAttempts() {
 			return
 		}
 	}
+}
+
+// diskImpactTimeout is how long a final attempt stays resident for its apiv1.DiskImpact.
+const diskImpactTimeout = 30 * time.Second
+
+// applyDiskImpact keeps the first report of an attempt's impact, which usually follows the attempt's end.
+func (c *Core) applyDiskImpact(v *vm, h *host, report *nodepb.CopyReport) {
+	impact := report.DiskImpact
+	a := c.attempts[impact.GetAttemptId()]
+	if a == nil || a.DiskImpact != nil || a.VmId != v.Spec.Id || h.Name != a.Source && h.Name != a.Destination {
+		return
+	}
+	impact = proto.CloneOf(impact)
+	impact.AttemptId, a.edit().Migration.DiskImpact = 0, impact
+	if c.config.OnDiskImpact != nil {
+		c.config.OnDiskImpact(a.DiskImpact)
+	}
+	c.scheduler.CheckDiskDelay(&a.schedule)
+}
+
+func (c *Core) isAwaitingDiskImpact(a *attempt) bool {
+	return a.DiskImpact == nil && a.Result.GetMetrics().GetIsDiskImpactMeasured() && c.clock.Now().Sub(time.Unix(0, a.EndUnixNs)) < diskImpactTimeout
 }

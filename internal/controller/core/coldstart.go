@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/text"
+
 	"google.golang.org/grpc/status"
 
 	"drainless/internal/controller/core/grants"
@@ -12,6 +15,7 @@ import (
 	"drainless/internal/controller/core/ownership"
 
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 )
@@ -84,7 +88,7 @@ func (c *Core) advanceStart(v *vm) {
 	c.sendRequest(k, func() *nodepb.HostCommand {
 		for _, name := range start.RequiredHosts {
 			if c.hosts[name].IsConfirmedDown {
-				v.edit().Start.PresumedDownHosts = addItem(start.PresumedDownHosts, name)
+				v.edit().Start.PresumedDownHosts = sliceset.Add(start.PresumedDownHosts, name)
 				v.edit().HasUnconfirmedCopy = true
 			}
 		}
@@ -100,14 +104,14 @@ func (c *Core) advanceStart(v *vm) {
 func (c *Core) chooseStartTarget(v *vm, permit grants.Permit) bool {
 	start := v.Start
 	if !c.isSchedulingEnabled {
-		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
+		c.scheduler.ParkUnplacedVM(&v.schedule, "the leader is waiting for the hosts to report")
 		return false
 	}
 	if !c.clock.IsDeadlineReached(v.retryTime) {
 		c.scheduleReconcile(v, v.retryTime)
 		return false
 	}
-	target, err := c.chooseStartHost(v)
+	target, err := c.scheduler.ChooseStartHost(&v.schedule)
 	if err != nil && !c.isWarm {
 		// A host that can take the VM may not have reported yet.
 		v.wait = lifecycle.NewWait(lifecycle.WaitForPlacement, err.Error())
@@ -121,7 +125,7 @@ func (c *Core) chooseStartTarget(v *vm, permit grants.Permit) bool {
 	v.edit().Start.Target = v.grants.IssueGrant(permit, target.GetRecord(), c.newID())
 	v.edit().StartGrantNumber = start.Target.GrantNumber
 	if v.Owner != nil && !v.grants.HasOwnerReportedEnd() {
-		v.edit().Start.RequiredHosts = addItem(start.RequiredHosts, v.Owner.Host)
+		v.edit().Start.RequiredHosts = sliceset.Add(start.RequiredHosts, v.Owner.Host)
 	}
 	// The next VM must see this one's memory as used.
 	c.updateIndexes(v)
@@ -159,8 +163,8 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 		return
 	}
 	for _, name := range reply.UnclearedHosts {
-		if validateName("host", name) == nil {
-			v.edit().Start.RequiredHosts = addItem(start.RequiredHosts, name)
+		if apicall.ValidateName("host", name) == nil {
+			v.edit().Start.RequiredHosts = sliceset.Add(start.RequiredHosts, name)
 		}
 	}
 	if len(start.RequiredHosts) > requiredCount {
@@ -173,14 +177,14 @@ func (c *Core) applyStartReply(v *vm, reply *nodepb.CommandReply) {
 		// A repeated start whose copy has already run and ended is refused as stale.
 		v.grants.SkipUnusedGrant(start.Target.GrantNumber)
 	}
-	c.failStart(v, fmt.Sprintf("the start on %s failed: %s", start.Target.Host, truncateReason(reply.Error)))
+	c.failStart(v, fmt.Sprintf("the start on %s failed: %s", start.Target.Host, text.TruncateReason(reply.Error)))
 }
 
 // failStart gives up the current target. The next try takes a new grant.
 func (c *Core) failStart(v *vm, reason string) {
 	start := v.Start
 	if start.Target != nil {
-		v.edit().Start.RequiredHosts = addItem(start.RequiredHosts, start.Target.Host)
+		v.edit().Start.RequiredHosts = sliceset.Add(start.RequiredHosts, start.Target.Host)
 		v.edit().Start.FailedHost, v.edit().Start.Target = start.Target.Host, nil
 	}
 	v.edit().Reason = reason
@@ -207,7 +211,7 @@ func (v *vm) supersedePresumedDownCopies() {
 		v.edit().StopScope = &record.StopScope{OtherHostsGrantNumber: v.StoppedGrantNumber}
 	}
 	for _, name := range v.Start.PresumedDownHosts {
-		v.edit().StopScope.Hosts = addItem(v.StopScope.Hosts, name)
+		v.edit().StopScope.Hosts = sliceset.Add(v.StopScope.Hosts, name)
 	}
 	v.edit().StoppedGrantNumber = max(v.StoppedGrantNumber, v.LastGrantNumber-1)
 	v.edit().StopScope.StoppedGrantNumber = v.StoppedGrantNumber

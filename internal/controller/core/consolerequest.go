@@ -14,7 +14,7 @@ import (
 
 // getConsoleRecord returns nil unless request has console input that was sent, possibly to a deleted VM of the same name.
 func (c *Core) getConsoleRecord(request *apiv1.ControlGuestRequest) *record.Request {
-	saved := c.requests.byID[request.RequestId]
+	saved := c.requests.Get(request.RequestId)
 	if request.Action != apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE || saved.GetConsoleInput() == nil {
 		return nil
 	}
@@ -23,8 +23,8 @@ func (c *Core) getConsoleRecord(request *apiv1.ControlGuestRequest) *record.Requ
 
 // saveConsoleRequest belongs in the group that sends request to a host.
 func (c *Core) saveConsoleRequest(v *vm, request *apiv1.ControlGuestRequest) {
-	if id := request.RequestId; request.Action == apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE && id != 0 && c.requests.byID[id] == nil {
-		c.requests.add(c, &record.Request{
+	if id := request.RequestId; request.Action == apiv1.GuestAction_GUEST_ACTION_WRITE_CONSOLE && id != 0 && c.requests.Get(id) == nil {
+		c.requests.Add(&record.Request{
 			Id: id, ObjectId: v.Spec.Id, CreateUnixNs: c.clock.Now().UnixNano(), ConsoleInput: &record.ConsoleInput{StartGrantNumber: v.StartGrantNumber},
 		})
 	}
@@ -33,7 +33,7 @@ func (c *Core) saveConsoleRequest(v *vm, request *apiv1.ControlGuestRequest) {
 func (c *Core) saveConsoleResult(request *apiv1.ControlGuestRequest, result *apiv1.GuestStatus) {
 	if saved := c.getConsoleRecord(request); saved != nil && saved.ConsoleInput.AcceptedBytes == nil {
 		writes.Edit(c.writes, saved).ConsoleInput.AcceptedBytes = new(result.GetAcceptedInputBytes())
-		c.endGroup()
+		c.writes.Flush()
 	}
 }
 

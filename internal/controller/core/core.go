@@ -22,10 +22,12 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/controllers"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/networks"
 	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
@@ -49,14 +51,6 @@ const (
 
 // Session identifies one stream of a node. It is never zero and never reused.
 type Session = writes.Session
-
-// Topic names the object that a waiting call depends on. One field is set.
-type Topic struct {
-	vmID, waveID uint64
-	host         string
-	isWarmup     bool
-	diskID       uint64
-}
 
 // Sink receives the core's effects. It must not call the core.
 type Sink interface {
@@ -119,8 +113,9 @@ type Core struct {
 
 	attemptLog
 	storageState
-	schedulerState
-	surveyLimit
+	// Service has the calls of the operator API that concern cordons, drains and waves.
+	wave.Service
+	scheduler *wave.Scheduler
 	featureState
 	restoreState
 	// processRefusals has the nodes of which a second process has been refused lately.
@@ -134,12 +129,10 @@ type Core struct {
 	vmsByNIC    map[nicKey]*vm
 	networks    networks.Registry
 	unknownVMs  map[uint64]*vm
-	requests    boundedSet[*record.Request]
-	tombstones  boundedSet[*record.Tombstone]
+	requests    *apicall.Requests
+	tombstones  *writes.BoundedSet[*record.Tombstone]
 
-	// The queues of Settle, in its order.
-	vmQueue   workqueue.Queue[*vm]
-	hostQueue workqueue.Queue[*host]
+	vmQueue workqueue.Queue[*vm]
 
 	lastCommandID uint64
 	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
@@ -152,7 +145,6 @@ type Core struct {
 // counts are kept current so that the cluster's status needs no scan.
 type counts struct {
 	connectedHosts int
-	occupiedSlots  int
 	vmsByState     [apiv1.VmState_VM_STATE_UNREACHABLE + 1]int
 }
 
@@ -161,9 +153,9 @@ func (c *Core) Settle() {
 	c.updateWarmup()
 	c.enableSupportedFeatures()
 	for {
-		c.endGroup()
+		c.writes.Flush()
 		if !c.Machines.ReconcileNext() && !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.grants.ReconcileNext() &&
-			!c.hostQueue.RunNext(c.reconcileHost) && !c.waveQueue.RunNext(c.reconcileWave) {
+			!c.scheduler.ReconcileNext() {
 			return
 		}
 	}
@@ -216,14 +208,14 @@ func (c *Core) finishWarmup() {
 	c.isWarm = true
 	c.enableScheduling()
 	// The waves reserve their destinations before any waiting call can take that memory.
-	c.queueOpenWaves()
-	c.config.Sink.Notify(Topic{isWarmup: true})
+	c.scheduler.QueueOpenWaves()
+	c.config.Sink.Notify(Topic{IsWarmup: true})
 }
 
 func (c *Core) enableScheduling() {
 	if !c.isSchedulingEnabled {
 		c.isSchedulingEnabled = true
-		c.requeueUnplacedVMs()
+		c.scheduler.RequeueUnplacedVMs()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
@@ -31,12 +32,12 @@ func (c *Core) validateNewDiskName(name string) error {
 	if _, exists := c.disksByName.Get(name); exists {
 		return status.Errorf(codes.AlreadyExists, "disk %q already exists", name)
 	}
-	return validateName("disk", name)
+	return apicall.ValidateName("disk", name)
 }
 
 func (c *Core) validateNewDisk(name string, sizeBytes uint64) error {
 	if sizeBytes == 0 || sizeBytes%vdisk.BlockBytes != 0 || sizeBytes > maxDiskBytes {
-		return newInvalidError("disk %.100q has size_bytes %d, expected a multiple of %d from %d to %d",
+		return apicall.NewInvalidError("disk %.100q has size_bytes %d, expected a multiple of %d from %d to %d",
 			name, sizeBytes, vdisk.BlockBytes, vdisk.BlockBytes, uint64(maxDiskBytes))
 	}
 	if err := c.validateNewDiskName(name); err != nil {

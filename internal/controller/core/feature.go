@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/pki"
@@ -24,8 +25,6 @@ type featureState struct {
 	featureBlockers map[string]pki.Identity
 	// refusals has the cause for each node whose latest Hello was refused in this term.
 	refusals map[string]string
-	// guardedMembers have the unsaved changes of guardEndedMember.
-	guardedMembers []*waveHost
 }
 
 func newFeatureState(records []record.Record) featureState {
@@ -86,7 +85,7 @@ nextFeature:
 		}
 		if f.Name == feature.SafetyRecords.Name || f.Name == feature.Records4.Name {
 			c.Machines.SaveUpgradedHosts()
-			c.saveGuardedMembers()
+			c.scheduler.SaveGuardedMembers()
 		}
 		c.enabledFeatures[f.Name] = true
 		c.writes.Create(&record.Feature{Name: f.Name})
@@ -132,5 +131,5 @@ func (c *Core) checkFeature(f feature.Feature, action string) error {
 	if c.isFeatureEnabled(f) {
 		return nil
 	}
-	return newStateError("%s needs the feature %q; upgrade the controllers first, which `cluster status` names", action, f.Name)
+	return apicall.NewStateError("%s needs the feature %q; upgrade the controllers first, which `cluster status` names", action, f.Name)
 }

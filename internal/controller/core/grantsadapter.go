@@ -13,7 +13,7 @@ type grantsEnvironment struct{ c *Core }
 
 func newGrantManager(c *Core) *grants.Manager {
 	return grants.New(grants.Config{
-		Environment: grantsEnvironment{c}, Writes: c.writes, Clock: c.clock, Storage: c.storage, Signer: c.config.Signer, OnSurveyEnded: c.releaseSurveySlots,
+		Environment: grantsEnvironment{c}, Writes: c.writes, Clock: c.clock, Storage: c.storage, Signer: c.config.Signer, OnSurveyEnded: c.scheduler.ReleaseSurveySlots,
 	})
 }
 

@@ -5,22 +5,20 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
+
+	"drainless/internal/controller/core/text"
+	"drainless/internal/controller/core/wave"
+	"drainless/internal/platform/sliceset"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/ownership"
-	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
 
-// maxReasonBytes bounds a node's text in a record.
-const maxReasonBytes = 512
-
 type host struct {
 	*machine.Host
-	workqueue.Entry
 
 	// session is zero while the host is disconnected.
 	session    Session
@@ -30,11 +28,9 @@ type host struct {
 	// calls is keyed by command id.
 	calls map[uint64]*call
 
-	// vms are those for which it is the owner, a start's target or a side of an open attempt.
-	vms []*vm
 	// unfencedVMs name it in UnfencedSources.
 	unfencedVMs []*vm
-	hostSchedule
+	schedule    *wave.Host
 }
 
 func (h *host) hasLostBoot(bootID uint64) bool { return ownership.HasLostBoot(h.GetRecord(), bootID) }
@@ -44,7 +40,7 @@ func (c *Core) NoteDeferredHellos() { c.storage.NoteDeferredHellos() }
 
 // getOrAddHost also serves names that only the replicas or another host know,
 // so that an operator can confirm such a host down.
-func (c *Core) getOrAddHost(name string) *host { return unwrapHost(c.Machines.GetOrAddHost(name)) }
+func (c *Core) getOrAddHost(name string) *host { return unwrapMachine(c.Machines.GetOrAddHost(name)) }
 
 // ConnectHost starts a session, which replaces any earlier one of the host.
 // controller names the gateway that holds the stream.
@@ -56,21 +52,21 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	h.Connect(hello)
 	c.counts.connectedHosts++
 	c.applyNetworkStatuses(h, hello.NetworkStatuses)
-	c.applyHelloVMMs(h, hello)
+	c.scheduler.ApplyHelloVMMs(h.schedule, hello)
 	c.hostsByName.Set(name, h)
 	c.noteNodeTerm(name, func() record.Record { return h.GetRecord() }, hello.HighestTerm)
 	c.grants.AdvanceUnreportedHost()
 	for _, report := range hello.Copies {
 		c.applyCopyReport(h, report)
-		c.endGroup() // Together, the reports can exceed one request to etcd.
+		c.writes.Flush() // Together, the reports can exceed one request to etcd.
 	}
 	for _, result := range hello.Results {
 		c.applyResult(h, result)
-		c.endGroup()
+		c.writes.Flush()
 	}
-	c.onHostConnected(h)
-	c.queueHostAndVMs(h)
-	c.endGroup()
+	c.scheduler.OnHostConnected(h.schedule)
+	c.scheduler.QueueHostAndVMs(h.schedule)
+	c.writes.Flush()
 }
 
 // DisconnectHost ends the host's session. It says nothing about the host's VMs.
@@ -81,7 +77,7 @@ func (c *Core) DisconnectHost(name string) {
 	}
 	for _, vmID := range slices.Sorted(maps.Keys(h.reports)) {
 		if v := cmp.Or(c.vms[vmID], c.unknownVMs[vmID]); v != nil {
-			v.reporters = removeItem(v.reporters, h)
+			v.reporters = sliceset.Remove(v.reporters, h)
 			c.vmQueue.Push(v)
 		}
 	}
@@ -93,21 +89,13 @@ func (c *Core) DisconnectHost(name string) {
 	c.watchReachability(h)
 	c.counts.connectedHosts--
 	c.networks.RemoveHost(name)
-	c.queueHostAndVMs(h)
+	c.scheduler.QueueHostAndVMs(h.schedule)
 }
 
 // IsHostIdle reports whether no wave, attempt or command would wait for the connected host to reconnect.
 func (c *Core) IsHostIdle(name string) bool {
 	h := c.hosts[name]
-	return !h.IsCordoned && len(h.calls) == 0 && !slices.ContainsFunc(h.vms, (*vm).isDisrupted)
-}
-
-func (c *Core) queueHostAndVMs(h *host) {
-	c.updatePlacement(h)
-	c.hostQueue.Push(h)
-	for _, v := range h.vms {
-		c.vmQueue.Push(v)
-	}
+	return !h.IsCordoned && len(h.calls) == 0 && !h.schedule.HasDisruptedVM()
 }
 
 // HandleHostMessage applies a message of the host's current session.
@@ -118,9 +106,9 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 		c.applyCopyReport(h, body.Copy)
 	case *nodepb.HostMessage_Networks:
 		c.applyNetworkStatuses(h, body.Networks.GetStatuses())
-		c.queueHostAndVMs(h)
+		c.scheduler.QueueHostAndVMs(h.schedule)
 	case *nodepb.HostMessage_QemuSupport:
-		c.applyQEMUSupport(h, body.QemuSupport)
+		c.scheduler.ApplyQEMUSupport(h.schedule, body.QemuSupport)
 	case *nodepb.HostMessage_Result:
 		c.applyResult(h, body.Result)
 	case *nodepb.HostMessage_Reply:
@@ -129,12 +117,12 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 			answered.reply, answered.replyTime = body.Reply, c.clock.Now()
 			c.vmQueue.Push(answered.vm)
 		} else {
-			c.onHostReply(h, body.Reply)
+			c.scheduler.OnHostReply(h.schedule, body.Reply)
 		}
 	}
 	// A later report replaces this one, and must not hide what it proves.
 	for c.vmQueue.RunNext(c.reconcileVM) {
-		c.endGroup()
+		c.writes.Flush()
 	}
 }
 
@@ -145,7 +133,7 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 	} else {
 		delete(h.reports, report.VmId)
 	}
-	c.hostQueue.Push(h)
+	h.schedule.Queue()
 
 	v := c.vms[report.VmId]
 	if report.HasEndedHere && (v != nil || c.hasTombstone(report.VmId)) && len(report.StoreStates)+len(report.UefiVariables) > 0 {
@@ -166,9 +154,9 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 		c.vmQueue.Push(v)
 	}
 	if isRetained {
-		v.reporters = addItem(v.reporters, h)
+		v.reporters = sliceset.Add(v.reporters, h)
 	} else {
-		v.reporters = removeItem(v.reporters, h)
+		v.reporters = sliceset.Remove(v.reporters, h)
 	}
 }
 
@@ -176,40 +164,11 @@ func (c *Core) describeVM(vmID uint64) string {
 	if v := c.vms[vmID]; v != nil {
 		return "VM " + v.Spec.Name
 	}
-	description := "the unknown VM " + formatID(vmID)
+	description := "the unknown VM " + text.FormatID(vmID)
 	if placeholder := c.unknownVMs[vmID]; placeholder != nil && placeholder.Reason != "" {
 		description += ", which cannot be adopted: " + placeholder.Reason
 	} else if placeholder != nil && placeholder.hasHeldCopy() {
-		description += fmt.Sprintf(", whose record on the host is damaged; `vm stop %s --force` ends it", formatID(vmID))
+		description += fmt.Sprintf(", whose record on the host is damaged; `vm stop %s --force` ends it", text.FormatID(vmID))
 	}
 	return description
-}
-
-func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
-
-func truncateReason(reason string) string {
-	return strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
-}
-
-func removeItem[T comparable](items []T, item T) []T {
-	if index := slices.Index(items, item); index >= 0 {
-		return slices.Delete(items, index, index+1)
-	}
-	return items
-}
-
-// addItem appends item unless items has it.
-func addItem[T comparable](items []T, item T) []T {
-	if slices.Contains(items, item) {
-		return items
-	}
-	return append(items, item)
-}
-
-func (c *Core) queueCordonedHosts() {
-	for _, h := range c.hostsByName.Values() {
-		if h.IsCordoned {
-			c.hostQueue.Push(h)
-		}
-	}
 }

@@ -32,5 +32,5 @@ func (c *Core) RecordRefusal(node pki.Identity, cause string) {
 // RecordHostCertificate follows ConnectHost.
 func (c *Core) RecordHostCertificate(name string, certificate pki.CertificateID) {
 	c.hosts[name].RecordCertificate(certificate)
-	c.endGroup()
+	c.writes.Flush()
 }

@@ -1,11 +1,9 @@
 package core
 
 import (
-	"fmt"
-	"time"
-
 	"drainless/internal/controller/core/controllers"
 	"drainless/internal/controller/core/machine"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 )
@@ -15,7 +13,7 @@ type machineEnvironment struct{ c *Core }
 
 func (e machineEnvironment) IsWarm() bool                            { return e.c.isWarm }
 func (e machineEnvironment) IsFeatureEnabled(f feature.Feature) bool { return e.c.isFeatureEnabled(f) }
-func (e machineEnvironment) HasOpenPatchWave() bool                  { return len(e.c.listOpenPatchWaves()) > 0 }
+func (e machineEnvironment) HasOpenPatchWave() bool                  { return e.c.scheduler.HasOpenPatchWave() }
 func (e machineEnvironment) DescribeVM(vmID uint64) string           { return e.c.describeVM(vmID) }
 
 func (e machineEnvironment) AttachHost(attached *machine.Host) machine.Workload {
@@ -26,49 +24,8 @@ func (e machineEnvironment) AttachHost(attached *machine.Host) machine.Workload 
 			e.c.hostsByName.Load(h.Name, h)
 		}
 	}
-	return hostWorkload{e.c, h}
-}
-
-// hostWorkload implements machine.Workload.
-type hostWorkload struct {
-	c *Core
-	h *host
-}
-
-func unwrapHost(h *machine.Host) *host { return h.GetWorkload().(hostWorkload).h }
-
-func unwrapHosts(machines []*machine.Host, err error) (hosts []*host, _ error) {
-	for _, h := range machines {
-		hosts = append(hosts, unwrapHost(h))
-	}
-	return hosts, err
-}
-
-func (w hostWorkload) NotifyChange() {
-	w.c.updatePlacement(w.h)
-	w.c.hostQueue.Push(w.h)
-}
-
-func (w hostWorkload) GetGuests() machine.Guests {
-	guests := machine.Guests{BoundCount: len(w.h.vms), Reports: w.h.reports}
-	if len(w.h.unfencedVMs) > 0 {
-		guests.UnfencedName = w.h.unfencedVMs[0].Spec.Name
-	}
-	return guests
-}
-
-func (w hostWorkload) GetWaveFacts() machine.WaveFacts { return w.h.getWaveFacts() }
-func (w hostWorkload) DescribeWithholding() string     { return w.h.describeWithholding() }
-func (w hostWorkload) GetPatchTimeout() time.Duration  { return w.h.getPatchTimeout() }
-
-func (w hostWorkload) DescribeBoundVMs() string {
-	c, h := w.c, w.h
-	first := h.vms[0]
-	description := fmt.Sprintf("%d VMs are on the host or in a handoff with it, such as %s", len(h.vms), first.Spec.Name)
-	if reason, _ := c.explainVM(first); reason != "" {
-		description += ": " + reason
-	}
-	return description
+	h.schedule = e.c.scheduler.NewHost(attached, waveNode{e.c, h})
+	return h.schedule
 }
 
 // loadMachines follows loadStores.
@@ -77,13 +34,18 @@ func (c *Core) loadMachines(records []record.Record) {
 		Writes: c.writes, Clock: c.clock, EtcdMembers: c.config.EtcdMembers,
 		OnChange: func(known *controllers.Controller) { c.Machines.UpdateController(known) },
 		OnQuorumChange: func() {
-			c.queueCordonedHosts()
-			c.queueOpenWaves()
+			c.scheduler.QueueCordonedHosts()
+			c.scheduler.QueueOpenWaves()
 		},
 	}, record.Select[*record.Controller](records))
 	c.Machines = machine.NewRegistry(machine.Config{
 		Environment: machineEnvironment{c}, Writes: c.writes, Clock: c.clock, Logger: c.config.Logger,
 		Storage: c.storage, Controllers: c.Controllers, NodeDeadAfter: c.config.StoreDeadAfter,
 	})
+	c.scheduler = wave.NewScheduler(wave.Config{
+		Environment: waveEnvironment{c}, Clock: c.clock, Writes: c.writes, Logger: c.config.Logger, Machines: c.Machines, Requests: c.requests,
+		CheckHandoffOptions: c.config.CheckHandoffOptions, MaxMigrations: c.config.MaxMigrations,
+	})
+	c.Service = c.scheduler.GetService()
 	c.Machines.Load(records)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/wave"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 // advanceMove starts the next attempt of an operator's request to move the VM.
 func (c *Core) advanceMove(v *vm) {
 	if !c.isSchedulingEnabled {
-		c.parkUnplacedVM(v, "the leader is waiting for the hosts to report")
+		c.scheduler.ParkUnplacedVM(&v.schedule, "the leader is waiting for the hosts to report")
 		return
 	}
 	if !c.clock.IsDeadlineReached(v.retryTime) {
@@ -26,7 +27,7 @@ func (c *Core) advanceMove(v *vm) {
 		return
 	}
 	move := v.Move
-	destination, err := c.chooseHost(v, move.Destination, v.FailedDestinations)
+	destination, err := c.scheduler.ChooseHost(&v.schedule, move.Destination, v.FailedDestinations)
 	if err == nil && c.waitForMigrationGrant(v) {
 		err = errors.New(v.wait.Message)
 	}
@@ -34,7 +35,7 @@ func (c *Core) advanceMove(v *vm) {
 	switch {
 	case err == nil:
 		v.placementDeadline = time.Time{}
-		c.startAttempt(v, destination, &apiv1.Migration{RequestId: move.RequestId, Options: move.Options})
+		c.startAttempt(v, unwrapHost(destination), &apiv1.Migration{RequestId: move.RequestId, Options: move.Options})
 	case c.clock.IsDeadlineReached(v.placementDeadline):
 		v.edit().Move = nil
 		v.edit().Reason = fmt.Sprintf("a migration was given up at %s, after %s without a destination: %v", c.clock.Now().UTC().Format(time.RFC3339), placementTimeout, err)
@@ -47,7 +48,7 @@ func (c *Core) advanceMove(v *vm) {
 
 func (c *Core) recordMoveFailure(v *vm, failed *attempt) {
 	v.edit().Reason = fmt.Sprintf("the attempt to move to %s failed: %s", failed.Destination, failed.Reason)
-	v.retryTime = c.clock.Now().Add(c.getBackoff(v.FailedAttemptCount, maxAttemptBackoff))
+	v.retryTime = c.clock.Now().Add(c.getBackoff(v.FailedAttemptCount, wave.MaxAttemptBackoff))
 	v.edit().FailedAttemptCount++
 	if move := v.Move; move != nil {
 		willRepeat := failed.Result.GetIsFailurePermanent() && (move.Destination != "" || failed.Result.FailureSide == apiv1.FailureSide_FAILURE_SIDE_SOURCE)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 )
 
 // nicKey is unique among the NICs of all VMs.
@@ -36,7 +37,7 @@ func (c *Core) unindexNICs(v *vm) {
 // completeNICs gives each NIC of a new VM an unused MAC address in canonical form.
 func (c *Core) completeNICs(spec *apiv1.VmSpec) error {
 	if err := spec.ValidateNICs(); err != nil {
-		return newInvalidError("VM %q: %v", spec.Name, err)
+		return apicall.NewInvalidError("VM %q: %v", spec.Name, err)
 	}
 	for index, nic := range spec.Nics {
 		findOwner := func() string {

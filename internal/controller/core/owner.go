@@ -6,9 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/text"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 )
@@ -26,7 +29,7 @@ func (h *host) getFacts(v *vm) ownership.Host {
 func (c *Core) reconcileOwnership(v *vm) {
 	hosts, owner := v.reporters, c.getOwner(v)
 	if owner != nil {
-		hosts = addItem(slices.Clip(hosts), owner)
+		hosts = sliceset.Add(slices.Clip(hosts), owner)
 	}
 	facts := make([]ownership.Host, 0, 4)
 	for _, h := range hosts {
@@ -133,7 +136,7 @@ func (c *Core) endOwner(v *vm, reason string, isLost bool) {
 func (c *Core) reportIfLost(v *vm, closed *attempt) {
 	if v.IsLost && v.Stop == nil {
 		c.config.Logger.Warn("a VM is lost", "vm", v.Spec.Name, "reason", v.Reason)
-		c.onVMLost(v, closed)
+		c.scheduler.OnVMLost(&v.schedule, closed.getSchedule())
 	}
 }
 
@@ -145,7 +148,7 @@ func describeEnd(h *host, report *nodepb.CopyReport) string {
 	case apiv1.GuestState_GUEST_STATE_POWERED_OFF:
 		return powerOffReason
 	case apiv1.GuestState_GUEST_STATE_CRASHED:
-		return fmt.Sprintf("the guest crashed on %s: %s", h.Name, truncateReason(cmp.Or(report.GuestStateDetail, report.Reason)))
+		return fmt.Sprintf("the guest crashed on %s: %s", h.Name, text.TruncateReason(cmp.Or(report.GuestStateDetail, report.Reason)))
 	}
-	return fmt.Sprintf("the VM ended on %s: %s", h.Name, truncateReason(report.Reason))
+	return fmt.Sprintf("the VM ended on %s: %s", h.Name, text.TruncateReason(report.Reason))
 }

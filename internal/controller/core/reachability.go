@@ -7,9 +7,7 @@ func (c *Core) watchReachability(hosts ...*host) {
 	c.clock.Schedule(c.clock.Now().Add(machine.UnreachableDelay), func() {
 		for _, h := range hosts {
 			if h.IsUnreachable() {
-				for _, v := range h.vms {
-					c.vmQueue.Push(v)
-				}
+				h.schedule.QueueVMs()
 			}
 		}
 	})

@@ -37,7 +37,7 @@ func (c *Core) updateStaleness(v *vm) {
 func (c *Core) waitForGrants(v *vm, err error) bool {
 	if err != nil {
 		v.wait = lifecycle.Wait{Reason: lifecycle.WaitForGrants, Message: status.Convert(err).Message()}
-		c.scheduleReconcile(v, c.clock.Now().Add(c.getHolderRetryInterval(v)))
+		c.scheduleReconcile(v, c.clock.Now().Add(c.scheduler.GetHolderRetryInterval(&v.schedule, blockedStartInterval)))
 	}
 	return err != nil
 }
@@ -66,7 +66,7 @@ func (c *Core) explainStaleness(v *vm) (reason, remedy string) {
 func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
 	if h.WithdrawConfirmation(bootID) {
 		c.hostsByName.Set(h.Name, h)
-		c.queueHostAndVMs(h)
+		c.scheduler.QueueHostAndVMs(h.schedule)
 	}
 }
 

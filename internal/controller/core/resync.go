@@ -12,9 +12,9 @@ func (c *Core) QueueAllObjects() {
 		d.ledger.QueueEarlySurvey()
 	}
 	for _, h := range c.hostsByName.Values() {
-		c.hostQueue.Push(h)
+		h.schedule.Queue()
 	}
-	c.queueOpenWaves()
+	c.scheduler.QueueOpenWaves()
 }
 
 // ObserveWrites passes each record to observe just before it is written.

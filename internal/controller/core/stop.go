@@ -3,6 +3,9 @@ package core
 import (
 	"time"
 
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/text"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -10,7 +13,6 @@ import (
 	"fmt"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/core/placement"
 	"drainless/internal/controller/record"
 )
 
@@ -33,10 +35,10 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 	deadline := c.clock.Now().Add(timeout)
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
 		if timeout < 0 {
-			return newInvalidError("timeout_ns is %d, expected zero or more", request.TimeoutNs)
+			return apicall.NewInvalidError("timeout_ns is %d, expected zero or more", request.TimeoutNs)
 		}
 		if a := v.attempt; a != nil && a.State == migrationUnresolvable && !request.Force {
-			return newStateError("VM %q is paused by the unresolvable migration %s and cannot shut down; use force", request.Name, formatID(a.Id))
+			return apicall.NewStateError("VM %q is paused by the unresolvable migration %s and cannot shut down; use force", request.Name, text.FormatID(a.Id))
 		}
 		if request.Restart {
 			if err := c.checkRestart(v); err != nil {
@@ -94,12 +96,12 @@ func (c *Core) handlePowerOff(v *vm) {
 func (c *Core) checkRestart(v *vm) error {
 	switch {
 	case v.Stop != nil && !v.Stop.Restart:
-		return newStateError("VM %q is stopping; once it has stopped, `vm start %[1]s` boots it", v.Spec.Name)
+		return apicall.NewStateError("VM %q is stopping; once it has stopped, `vm start %[1]s` boots it", v.Spec.Name)
 	case !v.IsActive && v.attempt == nil:
-		return newStateError("VM %q is not running; `vm start %[1]s` boots it", v.Spec.Name)
+		return apicall.NewStateError("VM %q is not running; `vm start %[1]s` boots it", v.Spec.Name)
 	}
 	if owner := c.getOwner(v); owner != nil && owner.IsCordoned && v.attempt == nil {
-		if _, err := c.fleet.ChooseForRestart(v.getPlacement(), placement.Restrictions{ExcludedHosts: v.listCopyHosts()}); err != nil {
+		if err := c.scheduler.CheckRestart(&v.schedule); err != nil {
 			return status.Errorf(codes.ResourceExhausted, "VM %q could not start again, since its host %s is cordoned: %v", v.Spec.Name, owner.Name, err)
 		}
 	}
@@ -120,7 +122,7 @@ func (c *Core) advanceStop(v *vm) {
 				// The guest has had its power button pressed, and may only be slow.
 				v.edit().RebootDeadlineUnixNs = c.clock.Now().Add(latePowerOffTimeout).UnixNano()
 			}
-			c.withdrawStop(v, stopFailurePrefix+truncateReason(k.reply.Error))
+			c.withdrawStop(v, stopFailurePrefix+text.TruncateReason(k.reply.Error))
 			c.vmQueue.Push(v)
 		}
 	}

@@ -50,7 +50,7 @@ func (c *Core) HandleStoreHeartbeat(name string, heartbeat *nodepb.StoreHeartbea
 type storageEnvironment struct{ c *Core }
 
 func (e storageEnvironment) GetTime() time.Time               { return e.c.clock.Now() }
-func (e storageEnvironment) EndWrite()                        { e.c.endGroup() }
+func (e storageEnvironment) EndWrite()                        { e.c.writes.Flush() }
 func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
 
 func (e storageEnvironment) IsFeatureEnabled(f feature.Feature) bool { return e.c.isFeatureEnabled(f) }

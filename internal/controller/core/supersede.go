@@ -1,5 +1,7 @@
 package core
 
+import "drainless/internal/platform/sliceset"
+
 // An attempt is open until its destination holds the disks, which a host without the store
 // never does. A request to move the VM on therefore ends the attempt.
 
@@ -13,7 +15,7 @@ func (c *Core) canSupersedeAttempt(v *vm) bool {
 // supersedeAttempt requires canSupersedeAttempt.
 func (c *Core) supersedeAttempt(v *vm) {
 	a := v.attempt
-	v.edit().Move, v.edit().UnfencedSources = nil, addItem(v.UnfencedSources, a.Source)
+	v.edit().Move, v.edit().UnfencedSources = nil, sliceset.Add(v.UnfencedSources, a.Source)
 	c.indexUnfencedSources(v)
 	a.edit().Migration.IsSuperseded = true
 	c.closeAttempt(v, a, migrationAbandoned, "the VM has moved to "+a.Destination+", and was told to leave it before a storage quorum had its fence")
@@ -22,7 +24,7 @@ func (c *Core) supersedeAttempt(v *vm) {
 func (c *Core) indexUnfencedSources(v *vm) {
 	for _, name := range v.UnfencedSources {
 		h := c.getOrAddHost(name)
-		h.unfencedVMs = addItem(h.unfencedVMs, v)
+		h.unfencedVMs = sliceset.Add(h.unfencedVMs, v)
 	}
 }
 
@@ -39,8 +41,8 @@ func (c *Core) releaseUnfencedSources(v *vm) {
 func (c *Core) unindexUnfencedSources(v *vm) {
 	for _, name := range v.UnfencedSources {
 		if h := c.hosts[name]; h != nil {
-			h.unfencedVMs = removeItem(h.unfencedVMs, v)
-			c.hostQueue.Push(h)
+			h.unfencedVMs = sliceset.Remove(h.unfencedVMs, v)
+			h.schedule.Queue()
 		}
 	}
 }

@@ -10,9 +10,11 @@ import (
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 )
@@ -59,7 +61,7 @@ type vm struct {
 	// placementDeadline is zero unless a move is waiting for a destination.
 	placementDeadline time.Time
 	restarts          restartBackoff
-	vmSchedule
+	schedule          wave.VM
 }
 
 func (v *vm) edit() *record.Vm { return writes.Edit(v.writes, v.Vm) }
@@ -76,15 +78,22 @@ func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
 	return nil
 }
 
-func (c *Core) addVM(value *record.Vm) *vm {
+// newVM returns a VM that is in no index.
+func (c *Core) newVM(value *record.Vm) *vm {
 	v := &vm{Vm: value, writes: c.writes, disks: make([]*disk, len(value.Spec.ListStoreDisks()))}
+	v.schedule = c.scheduler.NewVM(value, waveVM{c, v})
+	return v
+}
+
+func (c *Core) addVM(value *record.Vm) *vm {
+	v := c.newVM(value)
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
 	c.indexNICs(v)
 	c.indexUnfencedSources(v)
 	c.counts.vmsByState[v.shownState]++
 	v.grants = c.grants.NewSet(value, grantsVM{c, v})
-	c.joinGroup(v)
+	c.scheduler.JoinGroup(&v.schedule)
 	c.updateIndexes(v)
 	if v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
 		c.vmQueue.Push(v)
@@ -129,7 +138,7 @@ func (c *Core) reconcileVM(v *vm) {
 		c.reconcileUnknownVM(v)
 		return
 	}
-	v.wait, v.isLimited = lifecycle.Wait{}, false
+	v.wait = lifecycle.Wait{}
 	c.reconcileOwnership(v)
 	c.updateStaleness(v)
 	isOwnerUndecided := !v.IsActive && c.isAwaitingDescription(v)
@@ -140,7 +149,6 @@ func (c *Core) reconcileVM(v *vm) {
 		c.releaseUnfencedSources(v)
 	}
 	action := c.updateIntent(v, isOwnerUndecided)
-	var readyWave *wave
 	switch action {
 	case lifecycle.AdvanceStop:
 		c.advanceStop(v)
@@ -149,7 +157,6 @@ func (c *Core) reconcileVM(v *vm) {
 	case lifecycle.AdvanceMove:
 		c.advanceMove(v)
 	case lifecycle.OfferToWave:
-		readyWave = c.getDrainingWave(v)
 		c.scheduleReconcile(v, v.retryTime)
 	}
 	if v.Start != nil {
@@ -157,11 +164,11 @@ func (c *Core) reconcileVM(v *vm) {
 			d.RequestNotification()
 		}
 	}
-	c.updateWaveEntry(v, readyWave)
+	c.scheduler.UpdateReadiness(&v.schedule, action == lifecycle.OfferToWave)
 	c.dropUnrequiredCalls(v)
 	c.updateIndexes(v)
-	c.onVMReconciled(v)
-	c.config.Sink.Notify(Topic{vmID: v.Spec.Id})
+	c.scheduler.OnVMReconciled(&v.schedule)
+	c.config.Sink.Notify(Topic{VMID: v.Spec.Id})
 }
 
 // removeVM needs permit only for deleteDisks.
@@ -177,7 +184,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool, permit grants.Permit) {
 		c.addTombstone(v.Spec.Id)
 	}
 	v.isDeleted = true
-	c.leaveGroup(v)
+	c.scheduler.LeaveGroup(&v.schedule)
 	delete(c.vms, v.Spec.Id)
 	c.vmsByName.Delete(v.Spec.Name)
 	c.unindexNICs(v)
@@ -208,19 +215,19 @@ func (c *Core) updateIndexes(v *vm) {
 		expected = append(expected, c.getOwner(v))
 	}
 	if target := v.Start.GetTarget(); target != nil {
-		expected = addItem(expected, c.getOrAddHost(target.Host))
+		expected = sliceset.Add(expected, c.getOrAddHost(target.Host))
 	}
 	if a := v.attempt; a != nil {
-		expected = addItem(addItem(expected, a.source), cmp.Or(a.destination, a.source))
+		expected = sliceset.Add(sliceset.Add(expected, a.source), cmp.Or(a.destination, a.source))
 	}
 	for _, h := range v.boundHosts {
 		if !slices.Contains(expected, h) {
-			c.unbindVM(v, h)
+			c.scheduler.UnbindVM(&v.schedule, h.schedule)
 		}
 	}
 	for _, h := range expected {
 		if !slices.Contains(v.boundHosts, h) {
-			c.bindVM(v, h)
+			c.scheduler.BindVM(&v.schedule, h.schedule)
 		}
 	}
 	v.boundHosts = append(v.boundHosts[:0], expected...)
@@ -255,4 +262,14 @@ func (c *Core) requireSegmentUpdates(v *vm, h *host) {
 			c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_UpdateSegments{UpdateSegments: update}})
 		}
 	}
+}
+
+// listCopyHosts returns the hosts that report a copy of the VM. They cannot take another.
+func (v *vm) listCopyHosts() (names []string) {
+	for _, h := range v.reporters {
+		if hasCopy(h.reports[v.Spec.Id]) && !slices.Contains(v.boundHosts, h) {
+			names = append(names, h.Name)
+		}
+	}
+	return names
 }

@@ -10,17 +10,19 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/machine"
 	"drainless/internal/rpc/feature"
 )
 
 // checkVMSettings validates the labels and the maximum pause that a VM would have.
 func (c *Core) checkVMSettings(labels map[string]string, maxPauseNs int64) error {
 	if err := apiv1.ValidateVMLabels(labels); err != nil {
-		return newInvalidError("%v", err)
+		return apicall.NewInvalidError("%v", err)
 	}
 	switch {
 	case maxPauseNs < 0:
-		return newInvalidError("max_pause_ns is %d, expected zero or more", maxPauseNs)
+		return apicall.NewInvalidError("max_pause_ns is %d, expected zero or more", maxPauseNs)
 	case len(labels) > 0 || maxPauseNs > 0:
 		return c.checkFeature(feature.Records4, "a VM's label or maximum pause")
 	}
@@ -47,14 +49,14 @@ func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error
 		maxPauseNs, spec := *cmp.Or(request.MaxPauseNs, &v.MaxPauseNs), proto.CloneOf(v.Spec)
 		spec.Pool, spec.Group = *cmp.Or(request.Pool, &spec.Pool), *cmp.Or(request.Group, &spec.Group)
 		spec.MemoryBytes, spec.VcpuCount = *cmp.Or(request.MemoryBytes, &spec.MemoryBytes), *cmp.Or(request.VcpuCount, &spec.VcpuCount)
-		if err := cmp.Or(c.checkVMSettings(labels, maxPauseNs), c.checkMaxThrottle(request.MaxThrottle)); err != nil {
+		if err := cmp.Or(c.checkVMSettings(labels, maxPauseNs), c.scheduler.CheckMaxThrottle(request.MaxThrottle)); err != nil {
 			return err
 		}
 		if !proto.Equal(spec, v.Spec) {
 			if err := c.checkSpecChange(v, spec); err != nil {
 				return err
 			}
-			c.replaceSpec(v, spec)
+			c.scheduler.ChangeSpec(&v.schedule, func() { v.edit().Spec = spec })
 		}
 		v.edit().Labels, v.edit().MaxPauseNs, v.edit().MaxThrottle = labels, maxPauseNs, cmp.Or(request.MaxThrottle, v.MaxThrottle)
 		if request.AutoRestart != nil {
@@ -74,35 +76,20 @@ func (c *Core) checkSpecChange(v *vm, spec *apiv1.VmSpec) error {
 		return err
 	}
 	if err := c.config.ValidateSpec(spec); err != nil {
-		return newInvalidError("VM %q: %v", spec.Name, err)
+		return apicall.NewInvalidError("VM %q: %v", spec.Name, err)
 	}
-	isPeer := func(other *vm) bool {
-		return other != v && other.Spec.Group == spec.Group && slices.ContainsFunc(v.boundHosts, func(h *host) bool {
-			return slices.Contains(other.boundHosts, h) || other.placement.GetReservation() == &h.load
-		})
-	}
-	isInPool := func(h *host) bool { return h.getPool() == spec.Pool }
-	switch g := c.groups[spec.Group]; {
+	isInPool := func(h *host) bool { return h.Labels[machine.PoolLabel] == spec.Pool }
+	switch {
 	case spec.VcpuCount == 0:
-		return newInvalidError("vcpu_count is 0, expected at least 1")
-	case v.attempt != nil || v.Start != nil || v.Move != nil || v.placement.GetReservation() != nil:
-		return newStateError("VM %q is starting or about to move; its pool, group and size can change afterwards", spec.Name)
+		return apicall.NewInvalidError("vcpu_count is 0, expected at least 1")
+	case v.attempt != nil || v.Start != nil || v.Move != nil || v.schedule.HasReservation():
+		return apicall.NewStateError("VM %q is starting or about to move; its pool, group and size can change afterwards", spec.Name)
 	case (spec.MemoryBytes != v.Spec.MemoryBytes || spec.VcpuCount != v.Spec.VcpuCount) && (v.IsActive || len(v.boundHosts) > 0 || v.HasUnconfirmedCopy && v.IsLost || v.grants.IsStale()):
-		return newStateError("VM %q is not known to be stopped; its memory and vCPUs can change after `vm stop %[1]s`", spec.Name)
+		return apicall.NewStateError("VM %q is not known to be stopped; its memory and vCPUs can change after `vm stop %[1]s`", spec.Name)
 	case spec.Pool != v.Spec.Pool && !slices.ContainsFunc(c.hostsByName.Values(), isInPool):
 		return status.Errorf(codes.NotFound, "no host is in pool %.100q", spec.Pool)
-	case g != nil && slices.ContainsFunc(g.vms, isPeer):
-		return newStateError("the host of VM %q has a VM of group %s; migrate one of them first", spec.Name, spec.Group)
+	case slices.ContainsFunc(v.boundHosts, func(h *host) bool { return c.scheduler.HasPeer(h.schedule, &v.schedule, spec.Group) }):
+		return apicall.NewStateError("the host of VM %q has a VM of group %s; migrate one of them first", spec.Name, spec.Group)
 	}
 	return nil
-}
-
-func (c *Core) replaceSpec(v *vm, spec *apiv1.VmSpec) {
-	if v.group != nil {
-		c.releaseGroup(v.group)
-	}
-	c.leaveGroup(v)
-	v.edit().Spec, v.group, v.placement.Group = spec, nil, nil
-	c.joinGroup(v)
-	c.updateRequirement(v)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/text"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/lifecycle"
@@ -76,13 +78,13 @@ func (v *vm) getCondition() (state apiv1.VmState, reason string) {
 	case ownership.IsHeldAfterDamage(report):
 		return apiv1.VmState_VM_STATE_STALLED, "its record is damaged"
 	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_CRASHED:
-		return apiv1.VmState_VM_STATE_CRASHED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has crashed"))
+		return apiv1.VmState_VM_STATE_CRASHED, text.TruncateReason(cmp.Or(report.GuestStateDetail, "the guest has crashed"))
 	case report.GetDiskStallReason() != "":
-		return apiv1.VmState_VM_STATE_STALLED, truncateReason(report.DiskStallReason)
+		return apiv1.VmState_VM_STATE_STALLED, text.TruncateReason(report.DiskStallReason)
 	case report.GetNetworkFault() != "":
-		return apiv1.VmState_VM_STATE_DISCONNECTED, truncateReason(report.NetworkFault)
+		return apiv1.VmState_VM_STATE_DISCONNECTED, text.TruncateReason(report.NetworkFault)
 	case report.GetGuestState() == apiv1.GuestState_GUEST_STATE_SUSPENDED:
-		return apiv1.VmState_VM_STATE_SUSPENDED, truncateReason(cmp.Or(report.GuestStateDetail, "the guest has suspended itself"))
+		return apiv1.VmState_VM_STATE_SUSPENDED, text.TruncateReason(cmp.Or(report.GuestStateDetail, "the guest has suspended itself"))
 	}
 	return v.state, ""
 }
@@ -101,7 +103,7 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 		return a.Reason, ""
 	}
 	destination := cmp.Or(a.Destination, "the destination")
-	resolve := fmt.Sprintf("`migration resolve %s --restart` discards the paused copy and starts the VM from its disks", formatID(a.Id))
+	resolve := fmt.Sprintf("`migration resolve %s --restart` discards the paused copy and starts the VM from its disks", text.FormatID(a.Id))
 	if c.vms[a.VmId].Stop != nil {
 		resolve = fmt.Sprintf("`vm stop %s --force` discards the paused copy", a.VmName)
 	}
@@ -128,7 +130,7 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 			fmt.Sprintf("it ends once that VMM continues; otherwise `vm stop %s --force` ends the VM", a.VmName)
 	case a.State == migrationFinishing:
 		return fmt.Sprintf("the source %s has not reported the outcome", a.Source), ""
-	case a.slot == slotPrepared:
+	case a.schedule.IsWaitingForBarrier():
 		return "the attempt is prepared and waits for the drain's barrier", ""
 	}
 	return "", ""

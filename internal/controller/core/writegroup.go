@@ -4,11 +4,6 @@ import (
 	"drainless/internal/controller/record"
 )
 
-// save adds a record, as it is at the end of the group, to the current group.
-func (c *Core) save(value record.Record) {
-	c.writes.Create(value)
-}
-
 // saveCounterparts keeps a VM and its open attempt in one group. Reports change both without
 // a write, so either alone would reach etcd with fields that contradict the other's.
 func (c *Core) saveCounterparts() {
@@ -25,10 +20,4 @@ func (c *Core) saveCounterparts() {
 			c.writes.Create(v.attempt.stored)
 		}
 	}
-}
-
-// endGroup emits the group's write and then its commands.
-func (c *Core) endGroup() {
-	c.saveCounterparts()
-	c.writes.Flush()
 }

@@ -31,6 +31,8 @@ type Sink interface {
 type Group struct {
 	// Observe, if not nil, gets each record that Flush writes.
 	Observe func(record.Record)
+	// BeforeFlush, if not nil, may add records to each group.
+	BeforeFlush func()
 
 	sink           Sink
 	savedRecords   []record.Record
@@ -92,6 +94,9 @@ func (g *Group) RunAfterWrite(callback func()) { g.callbacks = append(g.callback
 
 // Flush emits the group's write and then its commands, and starts the next group.
 func (g *Group) Flush() {
+	if g.BeforeFlush != nil {
+		g.BeforeFlush()
+	}
 	if changeCount := len(g.savedRecords) + len(g.deletedRecords); changeCount > 0 {
 		changes := make([]record.Change, 0, changeCount)
 		for _, value := range g.savedRecords {

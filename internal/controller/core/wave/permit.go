@@ -1,0 +1,81 @@
+package wave
+
+import (
+	"time"
+
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/machine"
+)
+
+// machineCheckInterval is how often an empty host asks again whether its machine may stop.
+const machineCheckInterval = 500 * time.Millisecond
+
+// reconcileHost issues the permit of a host of a drain or a wave once nothing depends on its machine.
+func (s *Scheduler) reconcileHost(h *Host) {
+	s.UpdatePlacement(h)
+	if !h.IsCordoned || len(h.vms) > 0 || !h.IsConnected() && !h.IsConfirmedDown || h.IsRemoved {
+		return
+	}
+	switch blocker, w := h.FindBlocker(), s.getWave(h.WaveId); {
+	case !blocker.AllowsPermit():
+		// Store nodes and other hosts queue no host when they change.
+		if s.clock.IsDeadlineReached(h.machineCheckTime) && (w != nil || blocker.ConcernsGuests() || h.GetPermit().IsOpen()) {
+			h.machineCheckTime = s.clock.Now().Add(machineCheckInterval)
+			s.clock.Schedule(h.machineCheckTime, func() { s.hostQueue.Push(h) })
+		}
+		return
+	case h.member != nil:
+		s.markMemberSafe(h.member)
+	case w != nil && w.isRunning():
+		w.edit().Drain.EmptiedHostCount++
+		h.Apply(machine.Issued{BootID: h.BootId, UnixNs: s.clock.Now().UnixNano()})
+		s.setWave(h, nil)
+	}
+	s.environment.Notify(apicall.Topic{Host: h.Name})
+}
+
+// markMemberSafe is called whenever a host of the wave may get a permit.
+func (s *Scheduler) markMemberSafe(member *Member) {
+	h, w := member.host, member.wave
+	if member.Phase != hostDraining || w.stored.State == waveAborted {
+		return
+	}
+	member.edit().Host.SafeUnixNs, member.edit().SafeBootId, member.timeoutStart = s.clock.Now().UnixNano(), h.BootId, s.clock.Now()
+	w.edit().Drain.EmptiedHostCount++
+	h.EditMaintenance().WaveId, h.EditMaintenance().IsProven = w.Id, false
+	h.Apply(machine.Issued{BootID: h.BootId, UnixNs: member.SafeUnixNs, IsForWave: true, SkipsReboot: w.patch.SkipsReboot, NeedsAcknowledgement: w.patch.NeedsAcknowledgement})
+	s.setPhase(member, hostSafe)
+}
+
+// GetWaveFacts returns the zero value unless the host remains in a wave with a policy.
+func (h *Host) GetWaveFacts() machine.WaveFacts {
+	member := h.member
+	if member == nil {
+		return machine.WaveFacts{}
+	}
+	w := member.wave
+	return machine.WaveFacts{
+		AwaitsPatch: member.Phase == hostDraining || member.Phase == hostSafe, IsChecking: member.Phase == hostChecking,
+		IsWithheld: w.stored.State == waveHalted || w.patch.unresponsiveHost != nil || member.Stage == w.stored.StageNumber && len(w.patch.gatingHosts) > 0,
+	}
+}
+
+// DescribeWithholding explains machine.WaveFacts.IsWithheld.
+func (h *Host) DescribeWithholding() string {
+	switch w := h.member.wave; {
+	case w.stored.State == waveHalted:
+		return "its wave has halted"
+	case w.patch.unresponsiveHost != nil:
+		return "its wave is " + w.patch.describeUnresponsiveHost()
+	default:
+		return "its stage is " + w.patch.describeMissingProofs(w.patch.gatingHosts)
+	}
+}
+
+// GetPatchTimeout returns the default for a host that is in no wave with a policy.
+func (h *Host) GetPatchTimeout() time.Duration {
+	if h.member == nil {
+		return defaultPatchTimeout
+	}
+	return time.Duration(h.member.wave.patch.PatchTimeoutNs)
+}

@@ -1,0 +1,170 @@
+package wave
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/text"
+	"drainless/internal/platform/sliceset"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/admission"
+	"drainless/internal/controller/core/placement"
+)
+
+const (
+	maxPlanBlockerCount = 1000
+	// The estimate uses the last maxSampleCount completed attempts that are resident, and without any assumedTransferRate.
+	maxSampleCount      = 1000
+	assumedTransferRate = 1 << 30
+)
+
+// PlanWave implements the operator API.
+func (service Service) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
+	s := service.scheduler
+	hosts, policy, err := s.selectWaveHosts(request.Wave)
+	if err != nil {
+		return nil, err
+	}
+	if request.PatchNs < 0 || request.PatchNs > policy.PatchTimeoutNs {
+		return nil, apicall.NewInvalidError("the patch time is %s, expected at most the patch timeout of %s", time.Duration(request.PatchNs), time.Duration(policy.PatchTimeoutNs))
+	}
+	plan := &apiv1.WavePlan{Policy: policy, HostCount: uint32(len(hosts)), StageHostCounts: []uint32{0}}
+	s.measureTransferRate(plan)
+	var candidates []*admission.Candidate
+	for _, h := range hosts {
+		for _, v := range h.vms {
+			if v.GetShownHost() == h {
+				plan.VmCount++
+				addThrottlePrediction(plan, v)
+			}
+		}
+		blockers := s.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
+		if plan.Blockers = append(plan.Blockers, blockers...); len(blockers) == 0 {
+			candidates = append(candidates, &admission.Candidate{Host: &h.load, StaysCordoned: h.IsOutOfService()})
+		}
+	}
+	batches, blocked := admission.Plan(s.fleet, candidates, getAdmissionLimits(policy), int(policy.FirstStageHostCount), s.countRolloutProofs(policy.Rollout, hosts))
+	for index, batch := range batches {
+		if index == 0 {
+			plan.FreeMemoryBytes = batch.FreeBytes
+		}
+		s.addPlanBatch(plan, batch)
+		plan.EstimatedDurationNs += request.PatchNs + policy.HealthPeriodNs
+	}
+	for _, candidate := range blocked {
+		plan.Blockers = append(plan.Blockers, listAdmissionBlockers(candidate)...)
+	}
+	plan.BlockerCount = uint32(len(plan.Blockers))
+	plan.Blockers = plan.Blockers[:min(len(plan.Blockers), maxPlanBlockerCount)]
+	plan.StageHostCounts = sliceset.Remove(plan.StageHostCounts, 0)
+	return plan, nil
+}
+
+// listAdmissionBlockers names each VM of a blocked host that has no destination. Without one, only the plan's bounded search has failed.
+func listAdmissionBlockers(candidate *admission.Candidate) (blockers []*apiv1.DrainBlocker) {
+	for _, unplaced := range candidate.UnplacedVMs {
+		blockers = append(blockers, &apiv1.DrainBlocker{Host: candidate.Name, VmName: unplaced.VM.Spec.Name, Reason: unplaced.Error()})
+	}
+	if len(blockers) == 0 {
+		blockers = append(blockers, buildAdmissionBlocker(candidate))
+	}
+	return blockers
+}
+
+func buildAdmissionBlocker(candidate *admission.Candidate) *apiv1.DrainBlocker {
+	blocker := &apiv1.DrainBlocker{Host: candidate.Name, Reason: candidate.Cause.Error()}
+	if unplaced, ok := errors.AsType[*placement.Error](candidate.Cause); ok {
+		blocker.VmName = unplaced.VM.Spec.Name
+	}
+	return blocker
+}
+
+// listPlanBlockers returns what would keep the host from becoming safe, whatever the fleet's capacity.
+func (s *Scheduler) listPlanBlockers(h *Host, maxPause time.Duration) (blockers []*apiv1.DrainBlocker) {
+	addBlocker := func(vmName, reason string) {
+		if reason != "" {
+			blockers = append(blockers, &apiv1.DrainBlocker{Host: h.Name, VmName: vmName, Reason: reason})
+		}
+	}
+	switch {
+	case h.WaveId != 0:
+		addBlocker("", "the host is already in wave or drain "+text.FormatID(h.WaveId))
+	case !h.IsConnected() && !h.IsConfirmedDown && len(h.vms) == 0 && !h.GetPermit().BlocksPatch():
+		addBlocker("", "the host is disconnected")
+	default:
+		addBlocker("", describePredictedBlocker(h))
+	}
+	for _, description := range h.DescribeUnknownCopies() {
+		addBlocker("", "the host has a copy of "+description)
+	}
+	for _, v := range h.vms {
+		if v.GetShownHost() == h && (v.GetState() != apiv1.VmState_VM_STATE_RUNNING || !h.IsConnected()) {
+			reason := v.Explain()
+			addBlocker(v.Spec.Name, reason)
+		} else if err := v.Spec.CheckDevicePause(maxPause); err != nil && v.GetShownHost() == h {
+			addBlocker(v.Spec.Name, err.Error())
+		}
+	}
+	return blockers
+}
+
+func (s *Scheduler) measureTransferRate(plan *apiv1.WavePlan) {
+	var memoryBytes, seconds float64
+	hostRate := hostRateSamples{}
+	s.environment.ScanLatestAttempts(func(a *Attempt) bool {
+		if v := s.environment.GetVM(a.VmId); v != nil && a.State == migrationCompleted && a.EndUnixNs > a.StartUnixNs {
+			memoryBytes += float64(v.Spec.MemoryBytes)
+			seconds += time.Duration(a.EndUnixNs - a.StartUnixNs).Seconds()
+			plan.SampleCount++
+			hostRate.addSample(a.Migration, v.Spec.MemoryBytes)
+		}
+		return plan.SampleCount < maxSampleCount
+	})
+	plan.HostBytesPerSecond = hostRate.getBytesPerSecond()
+	plan.TransferBytesPerSecond = assumedTransferRate
+	if plan.SampleCount > 0 {
+		plan.TransferBytesPerSecond = max(uint64(memoryBytes/seconds), 1)
+	}
+	if limit := plan.Policy.Options.BandwidthBytesPerSecond; limit > 0 {
+		plan.TransferBytesPerSecond = min(plan.TransferBytesPerSecond, limit)
+	}
+}
+
+// addPlanBatch adds the batch's moves and their time, and that of the proofs if it ends a stage.
+func (s *Scheduler) addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch) {
+	var batchBytes, vcpuCount, longestBytes, canaryBytes uint64
+	for _, vms := range batch.VMs {
+		var hostBytes uint64
+		for _, v := range vms {
+			hostBytes, vcpuCount = hostBytes+v.Spec.MemoryBytes, vcpuCount+uint64(v.Spec.VcpuCount)
+			longestBytes = max(longestBytes, v.Spec.MemoryBytes)
+		}
+		batchBytes, longestBytes = batchBytes+hostBytes, max(longestBytes, hostBytes/uint64(plan.Policy.MaxPerSource))
+		if plan.HostBytesPerSecond > 0 { // The migrations of a host share its link.
+			longestBytes = max(longestBytes, uint64(float64(hostBytes)*float64(plan.TransferBytesPerSecond)/float64(plan.HostBytesPerSecond)))
+		}
+		plan.MigrationCount += uint32(len(vms))
+	}
+	for _, v := range batch.Canaries {
+		canaryBytes = max(canaryBytes, v.Spec.MemoryBytes)
+		plan.MigrationCount++
+	}
+	plan.RequiredMemoryBytes, plan.RequiredVcpuCount = max(plan.RequiredMemoryBytes, batchBytes), max(plan.RequiredVcpuCount, vcpuCount)
+	concurrency := min(uint64(plan.Policy.Concurrency), uint64(cmp.Or(s.config.MaxMigrations, maxConcurrency)))
+	plan.EstimatedDurationNs += int64(float64(max(longestBytes, batchBytes/concurrency)+canaryBytes) / float64(plan.TransferBytesPerSecond) * float64(time.Second))
+	plan.StageHostCounts[len(plan.StageHostCounts)-1] += uint32(len(batch.VMs))
+	if batch.EndsStage {
+		plan.EstimatedDurationNs += plan.Policy.HealthPeriodNs
+		plan.StageHostCounts = append(plan.StageHostCounts, 0)
+	}
+}
+
+func describePredictedBlocker(h *Host) string {
+	if blocker := h.PredictBlocker(); !blocker.AllowsPermit() {
+		return h.DescribeBlocker(blocker)
+	}
+	return ""
+}

@@ -1,0 +1,70 @@
+package wave
+
+import (
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/placement"
+	"drainless/internal/controller/core/writes"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
+)
+
+const (
+	copyRunning         = nodepb.CopyState_COPY_STATE_RUNNING
+	migrationInProgress = apiv1.MigrationState_MIGRATION_STATE_IN_PROGRESS
+	migrationCompleted  = apiv1.MigrationState_MIGRATION_STATE_COMPLETED
+)
+
+// VM is the scheduler's part of a VM.
+type VM struct {
+	*record.Vm
+	VMControl
+	writes *writes.Group
+
+	placement placement.VM
+	waveEntry waveEntry
+	refusals  []refusal
+	// group is nil if the spec names none.
+	group *antiAffinityGroup
+	// recoveryTime is when HasGuestCrashed ends unless the owner reports a crash again, or zero.
+	recoveryTime time.Time
+	// isUnplaced is set while it is in unplacedVMs.
+	isUnplaced bool
+	// isLimited is set while only a cap or its group's budget keeps it from moving.
+	isLimited bool
+	// isStallHandled is set from the first reconciliation of a stall until its end.
+	isStallHandled bool
+}
+
+// NewVM returns a VM that is bound to no host.
+func (s *Scheduler) NewVM(stored *record.Vm, control VMControl) VM {
+	return VM{Vm: stored, VMControl: control, writes: s.writes, group: s.groups[stored.Spec.Group]}
+}
+
+// HasReservation reports whether a drain or a wave has chosen the VM's next host.
+func (v *VM) HasReservation() bool { return v.placement.GetReservation() != nil }
+
+func (v *VM) edit() *record.Vm { return writes.Edit(v.writes, v.Vm) }
+
+// Attempt is the scheduler's part of a migration attempt.
+type Attempt struct {
+	*apiv1.Migration
+	stored *record.Attempt
+	writes *writes.Group
+	// destination is nil for an attempt that no controller of these records has started.
+	source, destination *Host
+	// wave is nil unless the attempt is open and belongs to one.
+	wave *Wave
+	slot slotState
+}
+
+// NewAttempt returns an attempt that is not open.
+func (s *Scheduler) NewAttempt(stored *record.Attempt) Attempt {
+	return Attempt{Migration: stored.Migration, stored: stored, writes: s.writes}
+}
+
+func (a *Attempt) edit() *record.Attempt { return writes.Edit(a.writes, a.stored) }
+
+// IsWaitingForBarrier reports whether the attempt is prepared, and has no pause time yet.
+func (a *Attempt) IsWaitingForBarrier() bool { return a.slot == slotPrepared }
