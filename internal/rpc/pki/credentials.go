@@ -149,9 +149,9 @@ func (c *Credentials) newTLSConfig(verifyPeer func(Identity) error) *tls.Config 
 		ClientCAs:    material.authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		// Every handoff has a handshake, usually with a new peer, so tickets are
-		// rarely used and the key exchange is the cheapest one.
+		// rarely used and the key exchange is the cheapest one. Python's gRPC offers only P-256.
 		SessionTicketsDisabled:      true,
-		CurvePreferences:            []tls.CurveID{tls.X25519},
+		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256},
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer, err := ParseIdentity(state.PeerCertificates[0])
