@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
@@ -48,6 +51,8 @@ type seeder struct {
 	planner *diskplan.Planner
 	stores  []*simhost.Store
 	records []record.Change
+	// disks have no replicas until foundSegments.
+	disks []*segments.Disk
 	// diskBytes is the size of each VM's only disk. If it is zero, the disks are those of the target fleet.
 	diskBytes             uint64
 	vmCount, segmentCount int
@@ -73,7 +78,7 @@ func seedWorld(world *simhost.World, s settings, signer vdisk.Signer) (*seeder, 
 		}
 		world.RunUntil(time.Now())
 	}
-	return result, nil
+	return result, result.foundSegments()
 }
 
 func (s *seeder) addRecord(value record.Record) { s.records = append(s.records, record.Encode(value)) }
@@ -130,14 +135,33 @@ func (s *seeder) addDisk(name string, sizeBytes uint64) (*record.Disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("place disk %s: %w", name, err)
 	}
-	for _, token := range s.planner.SignConfigurations(disk) {
-		if err := s.world.FoundSegment(token); err != nil {
-			return nil, err
-		}
-	}
+	s.disks = append(s.disks, disk)
 	s.segmentCount += len(disk.Segments)
 	s.addRecord(disk.Disk)
 	return disk.Disk, nil
+}
+
+// foundSegments signs the configurations in parallel, since that is most of the seeding.
+func (s *seeder) foundSegments() error {
+	var group errgroup.Group
+	var worldMutex sync.Mutex
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, disk := range s.disks {
+		group.Go(func() error {
+			for _, token := range s.planner.SignConfigurations(disk) {
+				config, err := vdisk.VerifyToken[vdisk.SegmentConfig](verifyInsecurely, token)
+				if err != nil {
+					return err
+				}
+				worldMutex.Lock()
+				s.world.FoundSegment(config, token)
+				worldMutex.Unlock()
+			}
+			return nil
+		})
+	}
+	s.disks = nil
+	return group.Wait()
 }
 
 // seedEtcd founds the controllers' etcd cluster in their data directories, and commits records to it.

@@ -34,11 +34,15 @@ type benchmarkFleet struct {
 	hostHellos  map[string]*nodepb.HostHello
 	storeHellos map[string]*nodepb.StoreHello
 	segments    map[string][]segmentName
+	// copysetBytes has the size of the segments of each three store nodes, and storeBytes that of each node.
+	copysetBytes map[[3]string]uint64
+	storeBytes   map[string]uint64
 }
 
 // buildFleet places each disk with the controller's code. prefix begins each name.
 func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
 	f := &benchmarkFleet{hostHellos: map[string]*nodepb.HostHello{}, storeHellos: map[string]*nodepb.StoreHello{}, segments: map[string][]segmentName{}}
+	f.copysetBytes, f.storeBytes = map[[3]string]uint64{}, map[string]uint64{}
 	add := func(value record.Record) { f.changes = append(f.changes, record.Encode(value)) }
 	random := rand.New(rand.NewPCG(rand.Uint64(), 1))
 	planner, storeCount := diskplan.New(random, nil), hostCount/diskplan.HostsPerStore
@@ -58,9 +62,7 @@ func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
 				disk, err := planner.AddDisk(fmt.Sprint(spec.Name, "-", diskIndex), diskplan.DrawDiskBytes(random))
 				require.NoError(b, err)
 				for segmentIndex, segment := range disk.Segments {
-					for _, member := range segment.Members {
-						f.segments[member.Store] = append(f.segments[member.Store], segmentName{disk.Id, uint32(segmentIndex)})
-					}
+					f.addSegment(segmentName{disk.Id, uint32(segmentIndex)}, segment, disk.SizeBytes/uint64(len(disk.Segments)))
 				}
 				spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name})
 				add(disk.Disk)
@@ -70,6 +72,35 @@ func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
 		}
 	}
 	return f
+}
+
+func (f *benchmarkFleet) addSegment(name segmentName, segment *record.Segment, sizeBytes uint64) {
+	var copyset [3]string
+	for slot, member := range segment.Members {
+		copyset[slot], f.segments[member.Store] = member.Store, append(f.segments[member.Store], name)
+		f.storeBytes[member.Store] += sizeBytes
+	}
+	slices.Sort(copyset[:])
+	f.copysetBytes[copyset] += sizeBytes
+}
+
+// reportPlacement reports the worst store node. One node rebuilds a whole copyset, so the largest bounds a rebuild.
+func reportPlacement(b *testing.B, parts []*benchmarkFleet) {
+	var maxReplicaCount, maxCopysetCount int
+	var maxCopysetShare float64
+	for _, part := range parts {
+		copysetCounts := map[string]int{}
+		for copyset, sizeBytes := range part.copysetBytes {
+			for _, name := range copyset {
+				copysetCounts[name]++
+				maxReplicaCount, maxCopysetCount = max(maxReplicaCount, len(part.segments[name])), max(maxCopysetCount, copysetCounts[name])
+				maxCopysetShare = max(maxCopysetShare, float64(sizeBytes)/float64(part.storeBytes[name]))
+			}
+		}
+	}
+	b.ReportMetric(float64(maxReplicaCount), "replicas/store")
+	b.ReportMetric(float64(maxCopysetCount), "copysets/store")
+	b.ReportMetric(100*maxCopysetShare, "%-in-largest-copyset")
 }
 
 // decodeRecords returns what a follower's cache has, and the size of the encoded records.
@@ -123,6 +154,7 @@ func BenchmarkTakeover(b *testing.B) {
 					builders.Go(func() { parts[index] = buildFleet(b, fmt.Sprint("p", index, "-"), hostsPerPart) })
 				}
 				builders.Wait()
+				reportPlacement(b, parts)
 				measureTakeover(b, parts)
 			}
 		})
@@ -141,7 +173,6 @@ func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
 	}).Seconds(), "s/indexing")
 
 	var hostDuration, storeDuration time.Duration
-	maxReplicaCount := 0
 	for _, part := range parts {
 		hostDuration += measureDuration(func() {
 			for name, hello := range part.hostHellos {
@@ -150,9 +181,6 @@ func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
 			}
 		})
 		storeDuration += part.connectStores(running)
-		for _, segments := range part.segments {
-			maxReplicaCount = max(maxReplicaCount, len(segments))
-		}
 	}
 	clear(parts)
 	b.ReportMetric(hostDuration.Seconds(), "s/hellos")
@@ -175,5 +203,4 @@ func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
 	b.ReportMetric(float64(memory.HeapAlloc)/coretest.Mebibyte, "MiB")
 	b.ReportMetric(float64(recordBytes)/coretest.Mebibyte, "record-MiB")
 	b.ReportMetric(float64(status.SegmentCount), "segments")
-	b.ReportMetric(float64(maxReplicaCount), "max-replicas/store")
 }

@@ -19,8 +19,10 @@ var errNodeDown = errors.New("the simulated node is down")
 
 // Fleet runs a World in real time. It is safe for concurrent use.
 type Fleet struct {
-	mutex sync.Mutex
-	world *World
+	// helloMutex lets only one Hello at a time wait for the world. A heartbeat would otherwise wait for thousands of them, and time out.
+	helloMutex sync.Mutex
+	mutex      sync.Mutex
+	world      *World
 }
 
 // NewFleet returns a Fleet with no nodes, whose clock needs Run.
@@ -90,6 +92,7 @@ func serveStream[Message, Command any](ctx context.Context, f *Fleet, simulated 
 			queued <- struct{}{}
 		}
 	}}
+	f.helloMutex.Lock()
 	f.Update(func(*World) {
 		if simulated.IsUp() {
 			simulated.Connect(link)
@@ -97,6 +100,7 @@ func serveStream[Message, Command any](ctx context.Context, f *Fleet, simulated 
 			cancel(errNodeDown)
 		}
 	})
+	f.helloMutex.Unlock()
 	go func() {
 		for {
 			command, err := stream.Recv()

@@ -66,17 +66,12 @@ func (s *Store) searchFormerReplicas(sets []*nodepb.FormerReplicaSet) (reports [
 }
 
 // FoundSegment gives each member of a first configuration its replica, without the cost of a command.
-func (w *World) FoundSegment(token []byte) error {
-	config, err := vdisk.VerifyToken[vdisk.SegmentConfig](w.config.Verifier, token)
-	if err != nil {
-		return err
-	}
+func (w *World) FoundSegment(config vdisk.SegmentConfig, token []byte) {
 	key := segmentKey{config.Disk, config.Index}
 	w.checkConfiguration(key, config)
 	for _, member := range config.Members {
 		w.stores[member.Node].image.replicas[key] = simulatedReplica{config: config, token: token, hasData: true}
 	}
-	return nil
 }
 
 func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {

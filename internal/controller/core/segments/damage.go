@@ -206,7 +206,7 @@ func (g *group) describeFormerWait() string {
 	return fmt.Sprintf("the former replica on %s may have the damaged blocks intact; %s give them up with `store abandon %[1]s`", g.awaitedFormerStore, remedy)
 }
 
-// listGroupsLeftBy returns the groups that have s in ReplacedStores. It visits every group.
+// listGroupsLeftBy returns the groups that have s in ReplacedStores.
 func (m *Manager) listGroupsLeftBy(s *Store) []*group {
 	if s.replacedCount == 0 {
 		return nil
@@ -214,12 +214,11 @@ func (m *Manager) listGroupsLeftBy(s *Store) []*group {
 	return m.listMatchingGroups(func(g *group) bool { return slices.Contains(g.ReplacedStores, s.Name) })
 }
 
+// listMatchingGroups requires that matches is false for a settled configuration, since it skips the shared groups.
 func (m *Manager) listMatchingGroups(matches func(*group) bool) (groups []*group) {
-	for _, d := range m.disks {
-		for _, g := range d.groups {
-			if matches(g) {
-				groups = append(groups, g)
-			}
+	for g := range m.unsharedGroups {
+		if matches(g) {
+			groups = append(groups, g)
 		}
 	}
 	slices.SortFunc(groups, func(a, b *group) int { return cmp.Or(cmp.Compare(a.disk.Id, b.disk.Id), cmp.Compare(a.index, b.index)) })

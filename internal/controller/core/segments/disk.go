@@ -98,7 +98,7 @@ func (m *Manager) newDisk(value *record.Disk) *Disk {
 // addGroup gives a segment its first group, which is not shared.
 func (m *Manager) addGroup(id segmentID) *group {
 	g := &group{Segment: id.disk.Segments[id.index], segmentID: id, isDegraded: true, isWaiting: true}
-	id.disk.groups[id.index] = g
+	id.disk.groups[id.index], m.unsharedGroups[g] = g, true
 	id.disk.changeCount += uint64(max(g.Version, 1) - 1)
 	m.addSegmentCounts(g, 1)
 	m.addReplacedCounts(g, 1)
@@ -142,6 +142,7 @@ func (m *Manager) removeGroups(d *Disk) {
 		m.addReplacedCounts(g, -1)
 		m.updateMove(g)
 		m.releaseCopyset(g)
+		delete(m.unsharedGroups, g)
 		for _, former := range g.formerReplicas {
 			d.formerStores = append(d.formerStores, former.store)
 		}

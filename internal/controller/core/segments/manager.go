@@ -99,6 +99,8 @@ type Manager struct {
 	// orphanDiskIDs has every disk that some store has had among its orphans.
 	orphanDiskIDs map[uint64]bool
 
+	// unsharedGroups has every group that is not shared.
+	unsharedGroups map[*group]bool
 	// Both have every shared group.
 	sharedGroups         map[record.SegmentKey]*group
 	sharedGroupsByRecord map[*record.Segment]*group
@@ -122,7 +124,7 @@ func New(config Config, stores []*record.Store) *Manager {
 	m := &Manager{
 		config: config, disks: map[uint64]*Disk{},
 		incarnations: map[uint64]*Store{}, surveys: map[uint64]*Survey{}, orphanDiskIDs: map[uint64]bool{},
-		sharedGroups: map[record.SegmentKey]*group{}, sharedGroupsByRecord: map[*record.Segment]*group{}, copysets: map[copysetKey]*copyset{},
+		unsharedGroups: map[*group]bool{}, sharedGroups: map[record.SegmentKey]*group{}, sharedGroupsByRecord: map[*record.Segment]*group{}, copysets: map[copysetKey]*copyset{},
 		storeOrder:      btree.NewBTreeGOptions(isStorePreferred, btree.Options{NoLocks: true}),
 		healthCheckTime: config.GetTime(), waitLogTime: config.GetTime(),
 	}

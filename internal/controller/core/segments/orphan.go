@@ -71,11 +71,7 @@ func (m *Manager) findUnrecordedData(s *Store) string {
 		return ""
 	}
 	isUnlocated := func(g *group) bool { return g.Version == 0 }
-	mayHaveData := len(s.lastOrphans) > 0
-	for _, d := range m.disks {
-		mayHaveData = mayHaveData || slices.ContainsFunc(d.groups, isUnlocated)
-	}
-	if mayHaveData {
+	if len(s.lastOrphans) > 0 || len(m.listMatchingGroups(isUnlocated)) > 0 {
 		return fmt.Sprintf("it is disconnected, and may have the only replicas of a disk that the records lack; start it or, if its data is gone, run `store confirm-down %s`", s.Name)
 	}
 	return ""

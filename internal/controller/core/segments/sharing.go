@@ -154,6 +154,7 @@ func (m *Manager) shareGroup(g *group) {
 func (m *Manager) endGroup(g *group) {
 	g.isWaiting = false
 	m.releaseCopyset(g)
+	delete(m.unsharedGroups, g)
 	for slot := range g.getVoters() {
 		g.replicas[slot].unlink()
 	}
@@ -167,7 +168,7 @@ func (m *Manager) splitSegment(id segmentID) *group {
 	}
 	g := &group{Segment: shared.Segment, segmentID: id, isDegraded: shared.isDegraded, isWaiting: shared.isWaiting, hasCheckedVoters: shared.hasCheckedVoters}
 	id.getState().liveBytes, id.getState().hasLiveBytes = id.getLiveBytes(), true
-	id.disk.groups[id.index] = g
+	id.disk.groups[id.index], m.unsharedGroups[g] = g, true
 	shared.sharing.hashSum -= id.getName().computeHash()
 	for slot := range g.getVoters() {
 		m.linkReplica(g, slot, shared.replicas[slot].replicaState)
