@@ -38,7 +38,6 @@ func FormatRack(storeIndex, storeCount int) string {
 
 // environment is a controller in which no time passes, and nobody receives a command.
 type environment struct {
-	segments.Environment
 	writes.Sink
 	now time.Time
 }
@@ -48,7 +47,15 @@ func (environment) Schedule(time.Time, func())            {}
 func (environment) Send(uint64, *nodepb.StoreCommand)     {}
 func (environment) EndWrite()                             {}
 func (environment) IsFeatureEnabled(feature.Feature) bool { return true }
-func (environment) IsMachineReleased(*nodepb.Origin) bool { return false }
+func (environment) NotifyDisk(uint64, bool)               {}
+func (environment) NotifyStore(*segments.Store)           {}
+func (environment) EndOverdueGrant(uint64)                {}
+func (environment) RecordRefusal(string, string)          {}
+func (environment) HasGrantEnded(uint64, uint32) bool     { return false }
+func (environment) IsDiskUnusedSince(uint64, uint32) bool { return false }
+func (environment) IsDiskDeleted(uint64) bool             { return false }
+func (environment) IsStoreRebooting(string) bool          { return false }
+func (environment) IsStoreDown(string) bool               { return false }
 
 // Planner has the store nodes and the disks that it has placed on them.
 type Planner struct {
