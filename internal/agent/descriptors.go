@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/agent/migration"
 )
 
 // reservedDescriptorCount is enough for about 400 disks of 8 queues.
@@ -69,12 +70,13 @@ func countQueues(spec *apiv1.VmSpec) (count int) {
 }
 
 func countMigrationDescriptors(spec *apiv1.VmSpec) int {
-	return descriptorsPerOutgoingMigration + len(spec.GetDisks()) + descriptorsPerNIC*len(spec.GetNics())
+	return descriptorsPerOutgoingMigration + migration.GetChannelCount(spec.GetMemoryBytes()) + len(spec.GetDisks()) + descriptorsPerNIC*len(spec.GetNics())
 }
 
 func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {
 	queueCount := countQueues(spec)
-	neededCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.Nics) + descriptorsPerDisk*len(spec.ListStoreDisks()) + descriptorsPerQueue*queueCount
+	neededCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.Nics) + descriptorsPerDisk*len(spec.ListStoreDisks()) + descriptorsPerQueue*queueCount +
+		migration.GetChannelCount(spec.MemoryBytes)
 	b.admissionMutex.Lock()
 	defer b.admissionMutex.Unlock()
 	var usedCount, migrationCount, instanceCount int

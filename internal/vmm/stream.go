@@ -14,6 +14,15 @@ const MaxChunkBytes = 1 << 20
 // backpressure.
 type ChunkSink func(parts ...[]byte) error
 
+// Channel is a further connection of an attempt, for one goroutine at a time. Its chunks reach
+// Instance.LoadChunk in order, but concurrently with those of other channels and of the Stream.
+type Channel interface {
+	// SendChunk is a ChunkSink without a buffer.
+	SendChunk(parts ...[]byte) error
+	// WaitForChunkAck returns once the destination has loaded the channel's chunks so far.
+	WaitForChunkAck() error
+}
+
 // MigrationOptions are the settings of one attempt.
 type MigrationOptions struct {
 	// Command names the attempt and its destination.
@@ -40,6 +49,10 @@ type Stream interface {
 	// WaitForChunkAck returns the destination's Instance.GetLoadReport once it has
 	// loaded every chunk so far. An older destination reports nothing.
 	WaitForChunkAck() (report []byte, err error)
+	// SupportsChannels is false for a destination of release e5a5bb6, which also lacks package pages.
+	SupportsChannels() bool
+	// OpenChannels returns as many channels as suit the guest's size, possibly none. It is called at most once.
+	OpenChannels() ([]Channel, error)
 	// SendBulk runs send as one of the few bulk copies that a host allows at once.
 	// Its chunks wait for the host's pauses, so the guest must not pause meanwhile.
 	SendBulk(send func() error) error

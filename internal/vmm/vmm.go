@@ -175,7 +175,7 @@ type Migrator interface {
 	// migration, or the zero time.
 	GetSelfPauseTime(ctx context.Context) (time.Time, error)
 	// LoadChunk applies the next chunk of an incoming migration, and may wait a
-	// bounded time for the process. It does not retain chunk.
+	// bounded time for the process. It does not retain chunk, and is called concurrently for channels.
 	LoadChunk(chunk []byte) error
 	// GetLoadReport returns the reply to the source's Stream.WaitForChunkAck.
 	GetLoadReport() []byte

@@ -110,7 +110,9 @@ func (s *stream) readFrame(reader *frame.Reader) error {
 		}
 	}
 	kind, payload, err := reader.Next()
-	if err == nil {
+	if err == nil && kind == frameJoin && len(payload) <= smallFrameBytes {
+		return s.serveChannel(payload, reader)
+	} else if err == nil {
 		err = s.handleFrame(kind, payload)
 	}
 	if s.incoming != nil {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"drainless/internal/agent/pacer"
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
@@ -17,7 +18,7 @@ import (
 	"drainless/internal/rpc/transport"
 )
 
-// bulkSlotCount is the number of bulk copies that a host sends at once. Each keeps
+// bulkSlotCount is the number of bulk copies without channels that a host sends at once. Each keeps
 // a CPU busy, and more of them only delay the requests of the host's guests. See
 // journal/decisions/pause-priority.md.
 const bulkSlotCount = 2
@@ -70,6 +71,7 @@ type Endpoint struct {
 	heldPhases sync.Map
 	config     Config
 	bulkSlots  *semaphore.Weighted
+	pacer      *pacer.Pacer
 	budget     *peerBudget
 	// streams maps an attemptKey to the *stream that its Prepare has opened.
 	streams sync.Map
@@ -80,7 +82,7 @@ type attemptKey struct{ vmID, attemptID uint64 }
 // NewEndpoint returns an Endpoint that does not accept connections yet.
 func NewEndpoint(config Config) *Endpoint {
 	config.Transport = config.Transport.WithProtocols(append(handoffProtocol.ListNames(), config.OtherProtocols...))
-	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), budget: newPeerBudget()}
+	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), pacer: pacer.New(getMaxWriterCount()), budget: newPeerBudget()}
 }
 
 // Listen returns the listener for Serve.
@@ -131,7 +133,7 @@ func (e *Endpoint) Send(peer *handoff.Peer, message *handoff.Message) (step func
 func (e *Endpoint) sendOnNewStream(peer *handoff.Peer, message *handoff.Message) {
 	// That hold stops the reader of the attempt's stream, so the answer may already be there.
 	e.waitForPhase(message.AttemptId, PhaseReplay)
-	s, err := e.dialStream(context.Background(), peer, answerTimeout)
+	s, err := e.dialStream(context.Background(), e.config.Transport, peer, answerTimeout)
 	if err == nil {
 		err = s.exchangeMessage(message)
 	}
@@ -139,10 +141,10 @@ func (e *Endpoint) sendOnNewStream(peer *handoff.Peer, message *handoff.Message)
 		"kind", message.Kind.String(), "peer", peer.Name, "end", err)
 }
 
-func (e *Endpoint) dialStream(ctx context.Context, peer *handoff.Peer, timeout time.Duration) (*stream, error) {
+func (e *Endpoint) dialStream(ctx context.Context, dialer *transport.Transport, peer *handoff.Peer, timeout time.Duration) (*stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	conn, err := e.config.Transport.WithUnsentLimit(maxUnsentBytes).Dial(ctx, peer.Address, pki.RoleHost, peer.Name)
+	conn, err := dialer.Dial(ctx, peer.Address, pki.RoleHost, peer.Name)
 	if err != nil {
 		return nil, fmt.Errorf("%s is unreachable: %w", peer.Name, err)
 	}

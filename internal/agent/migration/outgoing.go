@@ -10,11 +10,15 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"drainless/internal/agent/pacer"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
 )
+
+// minPacedBytes is the smallest chunk that can build a queue on the link.
+const minPacedBytes = 32 << 10
 
 // outgoingLink implements Link.
 type outgoingLink struct {
@@ -24,9 +28,12 @@ type outgoingLink struct {
 	// keepOpen keeps the end of ctx from closing the stream.
 	keepOpen func() bool
 	// limiter is nil without a bandwidth limit. It applies until precopyCtx ends, at the pause.
-	limiter    *rate.Limiter
-	precopyCtx context.Context
-	endPrecopy context.CancelFunc
+	limiter      *rate.Limiter
+	precopyCtx   context.Context
+	endPrecopy   context.CancelFunc
+	flow         *pacer.Flow
+	paced        *pacer.Connection
+	channelCount int
 	// isInBulk is true during SendBulk.
 	isInBulk bool
 	// endAnnouncement is nil until AnnouncePause.
@@ -38,15 +45,16 @@ func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link
 	defer processors.Reserve()() // Disk requests must not wait behind the TLS handshake.
 	event := newPhaseEvent(command.Assignment, e.config.Host, command.Destination)
 	e.reachPhase(*event, PhasePrepare)
-	destination := &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress}
-	s, err := e.dialStream(ctx, destination, peerTimeout)
-	switch {
-	case errors.Is(err, syscall.ECONNREFUSED):
-		return nil, handoff.AttributeError(handoff.SideDestination, err)
-	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
-		return nil, handoff.AttributeError(handoff.SideSource, err)
-	case err != nil:
-		return nil, err
+	l := &outgoingLink{
+		ctx: ctx, destination: &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress},
+		flow: e.pacer.NewFlow(command.Assignment.Spec.MemoryBytes),
+	}
+	s, err := e.dialStream(ctx, e.config.Transport.WithUnsentLimit(maxUnsentBytes).WithSocketControl(func(_, _ string, socket syscall.RawConn) error {
+		l.paced = l.flow.AddSocket(socket)
+		return nil
+	}), l.destination, peerTimeout)
+	if err != nil {
+		return nil, attributeDialError(err)
 	}
 	s.key, s.phaseEvent = attemptKey{command.Assignment.Spec.Id, command.Assignment.AttemptId}, event
 	s.commitRepetitions = make(chan *handoff.Message, 1)
@@ -56,12 +64,25 @@ func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link
 		e.config.GetVM(s.key.vmID).Update(func(machine *handoff.Machine) { machine.FailTransfer(s.key.attemptID, err) })
 	}()
 	// Closing the stream interrupts a blocked write.
-	l := &outgoingLink{stream: s, destination: destination, ctx: ctx, keepOpen: context.AfterFunc(ctx, s.close)}
+	l.stream, l.keepOpen = s, context.AfterFunc(ctx, s.close)
+	if l.SupportsChannels() {
+		l.channelCount = min(GetChannelCount(command.Assignment.Spec.MemoryBytes), getMaxWriterCount())
+	}
 	l.precopyCtx, l.endPrecopy = context.WithCancel(ctx)
 	if limit := command.Options.GetBandwidthBytesPerSecond(); limit > 0 {
 		l.limiter = rate.NewLimiter(rate.Limit(limit), vmm.MaxChunkBytes)
 	}
 	return l, nil
+}
+
+func attributeDialError(err error) error {
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return handoff.AttributeError(handoff.SideDestination, err)
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+		return handoff.AttributeError(handoff.SideSource, err)
+	}
+	return err
 }
 
 // SendPrepare has no timeout of its own, because allocating a large guest's memory
@@ -96,9 +117,9 @@ func (l *outgoingLink) waitWithKeepalive(wait func(context.Context) error) error
 	}
 }
 
-// SendBulk takes no slot if a bandwidth limit already paces the copy.
+// SendBulk takes no slot if a bandwidth limit already paces the copy, or if the pacer bounds its channels.
 func (l *outgoingLink) SendBulk(send func() error) error {
-	if slots := l.endpoint.bulkSlots; l.limiter == nil {
+	if slots := l.endpoint.bulkSlots; l.limiter == nil && l.channelCount == 0 {
 		if err := l.waitWithKeepalive(func(ctx context.Context) error { return slots.Acquire(ctx, 1) }); err != nil {
 			return err
 		}
@@ -110,19 +131,37 @@ func (l *outgoingLink) SendBulk(send func() error) error {
 }
 
 func (l *outgoingLink) SendChunk(parts ...[]byte) error {
-	if l.isInBulk {
-		// It would fill the link's queue ahead of other VMs' last messages.
-		l.endpoint.config.Pauses.WaitForPauses()
+	return l.sendPaced(l.paced, sumLengths(parts), l.isInBulk, func() error { return l.writeFrame(frameChunk, false, parts...) })
+}
+
+// sendPaced runs write, which sends byteCount on connection, once that is its turn. Nothing waits in the pause.
+func (l *outgoingLink) sendPaced(connection *pacer.Connection, byteCount int, isBulk bool, write func() error) error {
+	if l.precopyCtx.Err() != nil {
+		return write()
 	}
 	if l.limiter != nil {
-		if err := l.limiter.WaitN(l.precopyCtx, sumLengths(parts)); err != nil && l.precopyCtx.Err() == nil {
+		if err := l.limiter.WaitN(l.precopyCtx, byteCount); err != nil && l.precopyCtx.Err() == nil {
 			return err
 		}
 	}
-	if l.precopyCtx.Err() == nil {
-		defer processors.Yield()
+	if isBulk {
+		// It would fill the link's queue ahead of other VMs' last messages.
+		l.endpoint.config.Pauses.WaitForPausesUntil(l.yieldCtx.Done())
 	}
-	return l.writeFrame(frameChunk, false, parts...)
+	defer processors.Yield()
+	if byteCount >= minPacedBytes {
+		connection.BeginWrite(l.yieldCtx, byteCount)
+		defer connection.EndWrite()
+	}
+	return write()
+}
+
+// ReachPhase gets PhasePrecopy at the end of the first round.
+func (l *outgoingLink) ReachPhase(phase Phase) {
+	if phase == PhasePrecopy {
+		l.flow.EndFirstRound()
+	}
+	l.stream.ReachPhase(phase)
 }
 
 func (l *outgoingLink) Flush() error { return l.useWriter(l.writer.Flush) }
@@ -142,6 +181,7 @@ func (l *outgoingLink) WaitForChunkAck() (report []byte, err error) {
 }
 
 func (l *outgoingLink) AnnouncePause(lead time.Duration) error {
+	l.endYielding()
 	l.endAnnouncement = l.endpoint.config.Pauses.AnnouncePause(lead)
 	context.AfterFunc(l.ctx, l.endAnnouncement)
 	return l.writeFrame(framePauseNotice, false, []byte{byte(min(lead/leadUnit+1, math.MaxUint8))})
@@ -149,6 +189,7 @@ func (l *outgoingLink) AnnouncePause(lead time.Duration) error {
 
 func (l *outgoingLink) BeginPause() error {
 	l.endPrecopy()
+	l.endYielding()
 	// The priority of an announcement may have timed out.
 	context.AfterFunc(l.ctx, l.endpoint.config.Pauses.BeginPause())
 	if l.endAnnouncement != nil {

@@ -53,6 +53,7 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 	case frameLaunched:
 		task.SendSignal(s.launched)
 	case framePauseNotice:
+		s.endYielding()
 		if len(payload) == 0 {
 			s.beginIncomingPause(0)
 			s.endQuorumWaits()
@@ -133,6 +134,9 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 		var created Incoming
 		if answer, created = DeliverMessage(machine, peerName, message); created != nil {
 			s.incoming = created
+			target := &channelTarget{incoming: created}
+			target.freeCount.Store(int64(GetChannelCount(message.Assignment.Spec.MemoryBytes)))
+			s.channelTarget.Store(target)
 			s.endpoint.streams.Store(s.key, s)
 			created.NotifyLaunched(func() error { return s.writeFrame(frameLaunched, true) })
 		}

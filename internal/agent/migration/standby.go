@@ -29,7 +29,7 @@ func (s *stream) sendCommit(commit *handoff.Message) {
 
 // keepStandby holds a second connection to destination until s is closed. Without one, the Machine's own repetition remains.
 func (s *stream) keepStandby(destination *handoff.Peer) {
-	standby, err := s.endpoint.dialStream(s.openCtx, destination, peerTimeout)
+	standby, err := s.endpoint.dialStream(s.openCtx, s.endpoint.config.Transport, destination, peerTimeout)
 	if err == nil {
 		s.serveStandby(standby)
 	}

@@ -18,7 +18,7 @@ import (
 const (
 	protocolName = "drainless-handoff"
 	// ProtocolVersion is the version of the stream between two hosts.
-	ProtocolVersion = 2
+	ProtocolVersion = 3
 )
 
 var handoffProtocol = frame.Protocol{Name: protocolName, MinVersion: 2, MaxVersion: ProtocolVersion}
@@ -41,6 +41,8 @@ const (
 	frameLaunched
 	// frameCompletions holds a handoff.Completions.
 	frameCompletions
+	// frameJoin holds a joinRequest, and makes a new connection a channel. That carries only frameChunk, frameSync and frameSynced.
+	frameJoin
 )
 
 const (
@@ -71,6 +73,11 @@ type stream struct {
 	// quorumWaitCtx ends with openCtx, or when the source's pause has begun.
 	quorumWaitCtx  context.Context
 	endQuorumWaits context.CancelFunc
+	// yieldCtx ends with openCtx, or when the attempt's pause is announced. Until then its channels wait for other pauses.
+	yieldCtx    context.Context
+	endYielding context.CancelFunc
+	// channelTarget is nil unless the stream's Prepare has created a copy.
+	channelTarget atomic.Pointer[channelTarget]
 	// version is the highest protocol version that both hosts have.
 	version uint32
 	// key is the attempt whose Prepare the stream has carried, if any.
@@ -105,6 +112,7 @@ func (e *Endpoint) newStream(conn transport.Conn) *stream {
 	s := &stream{endpoint: e, conn: conn, writer: frame.NewWriter(conn), synced: make(chan []byte, 1), launched: make(chan struct{}, 1)}
 	s.openCtx, s.cancel = context.WithCancel(context.Background())
 	s.quorumWaitCtx, s.endQuorumWaits = context.WithCancel(s.openCtx)
+	s.yieldCtx, s.endYielding = context.WithCancel(s.openCtx)
 	s.version = handoffProtocol.SelectVersion(conn.NegotiatedProtocol())
 	_ = s.writer.WritePreamble(protocolName, s.version) // The first Flush returns any error.
 	return s

@@ -40,6 +40,8 @@ type Link interface {
 	Flush() error
 	WaitForChunkAck() (report []byte, err error)
 	SendBulk(send func() error) error
+	SupportsChannels() bool
+	OpenChannels() ([]vmm.Channel, error)
 	// AnnouncePause gives both hosts priority, once something is flushed, for a pause that begins after lead.
 	AnnouncePause(lead time.Duration) error
 	// BeginPause lifts the bandwidth limit, and tells the destination, whose acknowledgements then wait for no store node.
@@ -212,8 +214,10 @@ func (t *Transfer) checkRoundTrip() error {
 }
 
 // SendChunk implements vmm.Stream.
-func (t *Transfer) SendChunk(parts ...[]byte) error {
-	if err := t.link.SendChunk(parts...); err != nil {
+func (t *Transfer) SendChunk(parts ...[]byte) error { return t.sendCounted(t.link.SendChunk, parts) }
+
+func (t *Transfer) sendCounted(sink vmm.ChunkSink, parts [][]byte) error {
+	if err := sink(parts...); err != nil {
 		return attributeToLink(err)
 	}
 	chunkBytes := uint64(sumLengths(parts))

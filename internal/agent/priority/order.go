@@ -18,7 +18,7 @@ const (
 // It would otherwise run at the pauses' priority, and ahead of their messages.
 func (p *Pauses) ScheduleReplay(replay func()) {
 	go func() {
-		p.waitUntilIdle(maxReplayDeferral)
+		p.waitUntilIdle(maxReplayDeferral, nil)
 		replay()
 	}()
 }

@@ -98,9 +98,12 @@ func (p *Pauses) EnableRealtime() error {
 }
 
 // WaitForPauses returns when no pause is open, or after maxDeferral.
-func (p *Pauses) WaitForPauses() { p.waitUntilIdle(maxDeferral) }
+func (p *Pauses) WaitForPauses() { p.WaitForPausesUntil(nil) }
 
-func (p *Pauses) waitUntilIdle(timeout time.Duration) {
+// WaitForPausesUntil also returns when done is closed.
+func (p *Pauses) WaitForPausesUntil(done <-chan struct{}) { p.waitUntilIdle(maxDeferral, done) }
+
+func (p *Pauses) waitUntilIdle(timeout time.Duration, done <-chan struct{}) {
 	p.mutex.Lock()
 	if p.pauseCount == 0 {
 		p.mutex.Unlock()
@@ -113,6 +116,7 @@ func (p *Pauses) waitUntilIdle(timeout time.Duration) {
 	p.mutex.Unlock()
 	select {
 	case <-idle:
+	case <-done:
 	case <-time.After(timeout):
 	}
 }

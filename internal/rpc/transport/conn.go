@@ -80,7 +80,7 @@ func (c *secureConn) Write(data []byte) (int, error) {
 	if len(data) <= maxRecordBytes {
 		return c.tls.Write(data)
 	}
-	c.socket.beginBatch()
+	c.socket.beginBatch(len(data))
 	_, err := c.tls.Write(data)
 	if err := cmp.Or(err, c.socket.endBatch()); err != nil {
 		return 0, err

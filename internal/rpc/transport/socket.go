@@ -18,6 +18,8 @@ const (
 	// socketWriteBytes holds four full records. Larger writes measured slower:
 	// see journal/decisions/transport.md.
 	socketWriteBytes = 66 << 10
+	// bulkWriteBytes replaces it for a Write of over twice that size, which is guest memory.
+	bulkWriteBytes = 264 << 10
 )
 
 // errBufferEmpty is a temporary net.Error, which crypto/tls does not treat as
@@ -43,6 +45,7 @@ type batchingSocket struct {
 	// writeMutex is needed because crypto/tls also writes from inside Read.
 	writeMutex sync.Mutex
 	batch      *buffer.Buffer
+	batchBytes int
 	unsent     []byte
 	writeErr   error
 	// tryWriteFunc is the method value of tryWrite.
@@ -108,10 +111,13 @@ func (s *batchingSocket) wrapError(operation string, err error) error {
 }
 
 // beginBatch makes Write collect records until endBatch.
-func (s *batchingSocket) beginBatch() {
+func (s *batchingSocket) beginBatch(plaintextBytes int) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.batch = buffer.Get(socketWriteBytes)
+	if s.batchBytes = socketWriteBytes; plaintextBytes > 2*socketWriteBytes {
+		s.batchBytes = bulkWriteBytes
+	}
+	s.batch = buffer.Get(s.batchBytes)
 	s.batch.Bytes = s.batch.Bytes[:0]
 }
 
@@ -130,7 +136,7 @@ func (s *batchingSocket) Write(record []byte) (int, error) {
 	if s.batch == nil {
 		s.send(record)
 	} else {
-		if len(s.batch.Bytes)+len(record) > socketWriteBytes {
+		if len(s.batch.Bytes)+len(record) > s.batchBytes {
 			s.send(s.batch.Bytes)
 			s.batch.Bytes = s.batch.Bytes[:0]
 		}

@@ -132,9 +132,12 @@ func TestRecordsShareSocketWrites(t *testing.T) {
 	counter := &writeCounter{RawConn: socket.raw}
 	socket.raw = counter
 	go func() { _, _ = io.Copy(io.Discard, server) }()
-	_, err := client.Write(make([]byte, 16*maxRecordBytes))
+	_, err := client.Write(make([]byte, 8*maxRecordBytes))
 	require.NoError(t, err)
-	require.EqualValues(t, 4, counter.writeCount.Load())
+	require.EqualValues(t, 2, counter.writeCount.Swap(0))
+	_, err = client.Write(make([]byte, 32*maxRecordBytes))
+	require.NoError(t, err)
+	require.EqualValues(t, 2, counter.writeCount.Load(), "a bulk write has larger batches")
 }
 
 func TestDialVerifiesServer(t *testing.T) {

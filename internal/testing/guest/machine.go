@@ -1,10 +1,12 @@
 package guest
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"drainless/internal/platform/clock"
+	"drainless/internal/platform/hugepage"
 	"drainless/internal/testing/guest/workload"
 	"drainless/internal/testing/history"
 	"drainless/internal/virtio/guestmem"
@@ -14,6 +16,9 @@ import (
 
 // maxBootGrantNumber is the limit of history.NewRequestID.
 const maxBootGrantNumber = 1<<24 - 1
+
+// allocatingThreadCount stays within a guest's budget of five threads.
+const allocatingThreadCount = 3
 
 // machine is the software that runs inside the VM: the workload and the
 // virtio-blk driver. Everything that must survive a migration is behind the
@@ -95,9 +100,22 @@ func (m *machine) initializeMemory() error {
 	for _, d := range m.disks {
 		d.initializeMemory()
 	}
-	m.data.Fill()
-	workload.PageSet{Pages: getArray[workload.Page](m.bytes, m.layout.Buffers), Seed: ^m.data.Seed}.Fill()
-	return nil
+	if len(m.bytes) < hugepage.MinMemoryBytes {
+		m.fillRange(0, m.bytes)
+		return nil
+	}
+	return hugepage.Allocate(context.Background(), m.bytes, allocatingThreadCount, m.fillRange)
+}
+
+// fillRange gives their first contents to the data and buffer pages among batch, which begins at address.
+func (m *machine) fillRange(address int, batch []byte) {
+	for area, seed := range map[spec.Area]uint64{m.layout.Data: m.data.Seed, m.layout.Buffers: ^m.data.Seed} {
+		pages := workload.PageSet{Pages: getArray[workload.Page](m.bytes, area), Seed: seed}
+		end := min(area.Address+area.SizeBytes, uint64(address+len(batch)))
+		for pageAddress := max(area.Address, uint64(address)); pageAddress < end; pageAddress += spec.PageBytes {
+			pages.FillPage((pageAddress - area.Address) / spec.PageBytes)
+		}
+	}
 }
 
 // isFirstBoot reports whether no earlier boot can have written the disks.

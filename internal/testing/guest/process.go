@@ -4,7 +4,6 @@
 package guest
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -98,7 +97,7 @@ func (p *process) createMemory(memoryBytes uint64) (err error) {
 		return err
 	}
 	p.mapping.SetBeforeFirstStep()
-	return p.mapping.Populate(context.Background())
+	return p.mapping.PopulateSmallPages()
 }
 
 // createMemoryFile seals the size, so that no mapping of the file can fault.

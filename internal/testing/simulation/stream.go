@@ -13,6 +13,7 @@ import (
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/storetest"
+	"drainless/internal/vmm"
 )
 
 // peerTimeout bounds the wait for an answer on a stream.
@@ -227,7 +228,9 @@ func (s *stream) ReachPhase(reached migration.Phase) {
 }
 
 // The rest of migration.Link shares a host's link and CPUs among several VMs.
-func (s *stream) SendBulk(send func() error) error  { return send() }
-func (s *stream) Flush() error                      { return nil }
-func (s *stream) AnnouncePause(time.Duration) error { return nil }
-func (s *stream) BeginPause() error                 { return nil }
+func (s *stream) SendBulk(send func() error) error     { return send() }
+func (s *stream) SupportsChannels() bool               { return false }
+func (s *stream) OpenChannels() ([]vmm.Channel, error) { return nil, nil }
+func (s *stream) Flush() error                         { return nil }
+func (s *stream) AnnouncePause(time.Duration) error    { return nil }
+func (s *stream) BeginPause() error                    { return nil }

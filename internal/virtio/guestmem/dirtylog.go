@@ -27,6 +27,11 @@ func GetDirtyLogBytes(memoryBytes uint64) uint64 {
 	return (memoryBytes + coveredBytesPerWord - 1) / coveredBytesPerWord * wordBytes
 }
 
+// NewDirtyLog returns a private, clear log for guest addresses below memoryBytes.
+func NewDirtyLog(memoryBytes uint64) *DirtyLog {
+	return &DirtyLog{words: make([]atomic.Uint64, GetDirtyLogBytes(memoryBytes)/wordBytes)}
+}
+
 // WrapDirtyLog uses bytes as the bitmap. Its address and length must be multiples of 8.
 func WrapDirtyLog(bytes []byte) (*DirtyLog, error) {
 	pointer := unsafe.Pointer(unsafe.SliceData(bytes))
@@ -95,7 +100,12 @@ func (l *DirtyLog) CountPages() uint64 {
 // CollectPages clears the log and appends the numbers of the dirty pages to
 // pages, in ascending order.
 func (l *DirtyLog) CollectPages(pages []uint64) []uint64 {
-	for index := range l.words {
+	return l.CollectRange(pages, 0, uint64(len(l.words))*pagesPerWord)
+}
+
+// CollectRange is CollectPages for the covered part of a range. Both numbers are multiples of 64.
+func (l *DirtyLog) CollectRange(pages []uint64, firstPage, pageCount uint64) []uint64 {
+	for index := int(firstPage / pagesPerWord); index < min(int((firstPage+pageCount)/pagesPerWord), len(l.words)); index++ {
 		if l.words[index].Load() == 0 {
 			continue
 		}

@@ -2,18 +2,14 @@ package guestmem
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/platform/hugepage"
 )
 
-// unmapSliceBytes is how much is released with the address space's lock held.
-const unmapSliceBytes = 2 << 20
-
-// mapping is a whole file, which several memory tables may share. It avoids
-// unix.Mmap and unix.Munmap, which hold one mutex of the whole process.
+// mapping is a whole file, which several memory tables may share.
 type mapping struct {
 	bytes          []byte
 	device, inode  uint64
@@ -37,11 +33,11 @@ func mapFile(fd int, offset, sizeBytes uint64, reusable []*mapping) (*mapping, e
 			return m, nil
 		}
 	}
-	pointer, err := unix.MmapPtr(fd, 0, nil, uintptr(fileBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
+	bytes, err := hugepage.Map(fd, int(fileBytes))
 	if err != nil {
-		return nil, fmt.Errorf("mmap of %d bytes: %w", fileBytes, err)
+		return nil, err
 	}
-	m := &mapping{bytes: unsafe.Slice((*byte)(pointer), fileBytes), device: status.Dev, inode: status.Ino}
+	m := &mapping{bytes: bytes, device: status.Dev, inode: status.Ino}
 	m.referenceCount.Store(1)
 	return m, nil
 }
@@ -51,8 +47,5 @@ func (m *mapping) release() error {
 	if m.referenceCount.Add(-1) > 0 {
 		return nil
 	}
-	for slice := range slices.Chunk(m.bytes, unmapSliceBytes) {
-		_ = unix.Madvise(slice, unix.MADV_DONTNEED) // After an error, munmap releases the slice.
-	}
-	return unix.MunmapPtr(unsafe.Pointer(unsafe.SliceData(m.bytes)), uintptr(len(m.bytes)))
+	return hugepage.Unmap(m.bytes)
 }

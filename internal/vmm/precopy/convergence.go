@@ -28,6 +28,12 @@ const (
 	throttleFactor    = 0.6
 	minThrottleFactor = 0.2
 	maxThrottle       = apiv1.DefaultMaxThrottle
+	// maxPauseBytesPerSecond is what one connection sends of scattered pages. Channels reach more only in long rounds.
+	maxPauseBytesPerSecond = 1 << 30
+	// A guest is throttled as far as its rounds need to send at most maxSentFactor times its memory.
+	// Only rounds of a forecastDivisor-th of the memory are long enough to forecast that.
+	maxSentFactor   = 2.2
+	forecastDivisor = 8
 	// A throttled guest's disk reads may use at least this share of the link.
 	minReadShare = 0.05
 )
@@ -51,6 +57,10 @@ type convergence struct {
 	lastRoundTime       time.Time
 	// cleanShare is the share of memory that was clean when the last round ended.
 	cleanShare float64
+	// roundBytes were sent in the last round and leftBytes were dirty after it. totalBytes omits
+	// the rounds that only waited for the permission to pause, which precede isConverging.
+	roundBytes, leftBytes, totalBytes float64
+	isConverging                      bool
 
 	// acceptedBytes is the largest dirty set that starts the pause.
 	acceptedBytes   uint64
@@ -70,6 +80,9 @@ func (c *convergence) recordRound(sentBytes, dirtyBytes uint64, startTime time.T
 	c.bytesPerSecond = max(c.bytesPerSecond, float64(sentBytes)/duration.Seconds())
 	c.dirtyBytesPerSecond = float64(sentBytes) / startTime.Sub(c.lastRoundTime).Seconds()
 	c.lastRoundTime = startTime
+	if c.roundBytes, c.leftBytes = float64(sentBytes), float64(dirtyBytes); c.totalBytes == 0 || c.isConverging {
+		c.totalBytes += c.roundBytes
+	}
 	c.cleanShare = 1 - float64(dirtyBytes)/float64(c.memoryBytes)
 }
 
@@ -83,13 +96,16 @@ func (c *convergence) getMaxIdleTime() time.Duration {
 // raised c.throttle or set c.cannotConverge, and a round must precede the next call. isUrgent does not
 // wait for the dirty set to stop shrinking.
 func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
-	budgetBytes := uint64(c.bytesPerSecond * c.budget.Seconds())
+	budgetBytes := uint64(min(c.bytesPerSecond, maxPauseBytesPerSecond) * c.budget.Seconds())
+	c.isConverging = true
 	switch fitsBudget := dirtyBytes <= budgetBytes; {
 	case dirtyBytes <= c.acceptedBytes, isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes):
 		return true
 	case !fitsBudget && c.cleanShare < 0.5 && c.throttle < c.throttleLimit:
 		// Each round spent on confirming this would send most of the memory again.
 		c.raiseThrottle(max(minThrottleFactor, c.cleanShare), dirtyBytes)
+	case !fitsBudget && c.throttle == 0 && c.throttleLimit > 0 && c.getForecastFactor() < 1:
+		c.raiseThrottle(max(minThrottleFactor, c.getForecastFactor()), dirtyBytes)
 	case c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes):
 		c.restartStallCount(dirtyBytes)
 	case fitsBudget:
@@ -107,6 +123,16 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 		c.raiseThrottle(throttleFactor, dirtyBytes)
 	}
 	return false
+}
+
+// getForecastFactor returns the factor of the guest's running time with which the remaining
+// rounds, a geometric series, stay within maxSentFactor. It is at least 1 if they do already.
+func (c *convergence) getForecastFactor() float64 {
+	if c.roundBytes < float64(c.memoryBytes/forecastDivisor) || c.leftBytes == 0 {
+		return 1
+	}
+	allowedBytes := max(maxSentFactor*float64(c.memoryBytes)-c.totalBytes, c.roundBytes/forecastDivisor)
+	return allowedBytes / (c.roundBytes + allowedBytes) * c.roundBytes / c.leftBytes
 }
 
 // getReadLimit returns the bytes per second that a throttled guest may read from its

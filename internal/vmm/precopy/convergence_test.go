@@ -94,3 +94,10 @@ func TestBarrierPauseMayUseHalfOfTheDeadline(t *testing.T) {
 	require.True(t, policy.shouldPause(3<<20, true))
 	require.False(t, policy.shouldPause(5<<20, true))
 }
+
+func TestGuestNearTheLinkRateIsThrottledInsteadOfSentOften(t *testing.T) {
+	for _, share := range []float64{0.6, 0.8, 0.95, 1.2} {
+		_, _, sentBytes := simulatePrecopy(t, 1<<30, dirtyAtRate(share*testLinkBytesPerSecond))
+		require.Less(t, sentBytes, 2.6*(1<<30), "at %v of the link's rate", share)
+	}
+}

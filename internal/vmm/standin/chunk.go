@@ -1,16 +1,25 @@
 package standin
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"drainless/internal/platform/hugepage"
+	"drainless/internal/vmm/pages"
 	"drainless/internal/vmm/standin/spec"
 )
 
-// A chunk is a header, the indexes of its pages as 32-bit integers, and the
+// A chunk that begins with pagesChunkVersion belongs to package pages. Release e5a5bb6 sends
+// its pages in the other chunks, which otherwise only carry the time and end the transfer.
+const pagesChunkVersion = 2
+
+// Such a chunk is a header, the indexes of its pages as 32-bit integers, and the
 // pages. All integers are little-endian.
 //
 //	offset  bytes  field
@@ -51,8 +60,8 @@ func appendChunkPrefix(prefix []byte, header chunkHeader, pageIndexes []uint64) 
 	return prefix
 }
 
-// parseChunk checks the sizes and page indexes of chunk.
-func parseChunk(chunk []byte) (header chunkHeader, indexes, pages []byte, err error) {
+// parseChunk checks the sizes of chunk.
+func parseChunk(chunk []byte) (header chunkHeader, indexes, data []byte, err error) {
 	if len(chunk) < chunkHeaderBytes {
 		return header, nil, nil, fmt.Errorf("memory chunk has %d bytes, expected at least %d", len(chunk), chunkHeaderBytes)
 	}
@@ -72,21 +81,20 @@ func parseChunk(chunk []byte) (header chunkHeader, indexes, pages []byte, err er
 		memoryBytes: byteOrder.Uint64(chunk[8:]),
 		sendTime:    time.Duration(byteOrder.Uint64(chunk[16:])),
 	}
-	for offset := chunkHeaderBytes; offset < pagesOffset; offset += pageIndexBytes {
-		if index := byteOrder.Uint32(chunk[offset:]); uint64(index) >= header.memoryBytes/spec.PageBytes {
-			return header, nil, nil, fmt.Errorf("memory chunk has page %d, outside %d bytes of memory", index, header.memoryBytes)
-		}
-	}
 	return header, chunk[chunkHeaderBytes:pagesOffset], chunk[pagesOffset:], nil
 }
 
-// chunkLoader is the destination side of one memory transfer.
+// chunkLoader is the destination side of one memory transfer. It is safe for concurrent use.
 type chunkLoader struct {
-	memory           []byte
-	nextSequence     uint32
-	hasFinalChunk    bool
-	loadedPages      []uint64
-	missingPageCount int
+	memory       []byte
+	pages        *pages.Loader
+	nextSequence atomic.Uint32
+
+	// mutex is held for reading while pages loads a chunk, so that none follows the last.
+	mutex         sync.RWMutex
+	hasFinalChunk bool
+	// allocatedBytes have huge pages for a source of release e5a5bb6, which sends its first round in order.
+	allocatedBytes int
 	// clockShift converts the source's monotonic times to this machine's. It is
 	// too high by the shortest transit time of any chunk, and needs no agreement
 	// between wall clocks.
@@ -94,18 +102,22 @@ type chunkLoader struct {
 }
 
 func newChunkLoader(memory []byte) *chunkLoader {
-	pageCount := len(memory) / spec.PageBytes
-	return &chunkLoader{
-		memory:           memory,
-		loadedPages:      make([]uint64, (pageCount+63)/64),
-		missingPageCount: pageCount,
-		clockShift:       math.MaxInt64,
-	}
+	return &chunkLoader{memory: memory, pages: pages.NewLoader(memory), clockShift: math.MaxInt64}
 }
 
 // load applies chunk. It modifies nothing if it returns an error.
 func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
-	header, indexes, pages, err := parseChunk(chunk)
+	if len(chunk) > 0 && chunk[0] == pagesChunkVersion {
+		l.mutex.RLock()
+		defer l.mutex.RUnlock()
+		if l.hasFinalChunk {
+			return errors.New("a chunk of pages follows the last chunk")
+		}
+		return l.pages.Load(chunk[1:])
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	header, indexes, data, err := parseChunk(chunk)
 	switch {
 	case err != nil:
 		return err
@@ -113,29 +125,32 @@ func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 		return fmt.Errorf("memory chunk is for a guest of %d bytes, expected %d", header.memoryBytes, len(l.memory))
 	case l.hasFinalChunk:
 		return fmt.Errorf("memory chunk %d follows the last chunk", header.sequence)
-	case header.sequence != l.nextSequence:
-		return fmt.Errorf("memory chunk has sequence number %d, expected %d", header.sequence, l.nextSequence)
+	case header.sequence != l.nextSequence.Load():
+		return fmt.Errorf("memory chunk has sequence number %d, expected %d", header.sequence, l.nextSequence.Load())
 	}
-	l.nextSequence++
+	if err := cmp.Or(l.allocateAhead(indexes), l.pages.LoadPages(indexes, data)); err != nil {
+		return err
+	}
+	l.nextSequence.Add(1)
 	l.hasFinalChunk = header.isFinal
 	l.clockShift = min(l.clockShift, receiveTime-header.sendTime)
-	for ; len(indexes) > 0; indexes, pages = indexes[pageIndexBytes:], pages[spec.PageBytes:] {
-		index := int(byteOrder.Uint32(indexes))
-		copy(l.memory[index*spec.PageBytes:], pages[:spec.PageBytes])
-		if word, bit := &l.loadedPages[index/64], uint64(1)<<(index%64); *word&bit == 0 {
-			*word |= bit
-			l.missingPageCount--
-		}
-	}
 	return nil
 }
 
+func (l *chunkLoader) allocateAhead(indexes []byte) error {
+	if len(indexes) == 0 || len(l.memory) < hugepage.MinMemoryBytes || int(byteOrder.Uint32(indexes))*spec.PageBytes < l.allocatedBytes {
+		return nil
+	}
+	batch := l.memory[l.allocatedBytes:min(l.allocatedBytes+hugepage.BatchBytes, len(l.memory))]
+	l.allocatedBytes += len(batch)
+	return hugepage.AllocateBatch(batch)
+}
+
 func (l *chunkLoader) checkComplete() error {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
 	if !l.hasFinalChunk {
 		return errors.New("the last memory chunk has not arrived")
 	}
-	if l.missingPageCount != 0 {
-		return fmt.Errorf("%d pages of guest memory have not arrived", l.missingPageCount)
-	}
-	return nil
+	return l.pages.CheckComplete()
 }

@@ -59,7 +59,7 @@ func FuzzChunkLoader(f *testing.F) {
 		loader := newChunkLoader(make([]byte, chunkTestBytes))
 		if loader.load(chunk, 0) != nil {
 			require.Equal(t, newChunkLoader(make([]byte, chunkTestBytes)), loader)
-		} else if loader.missingPageCount < 3 {
+		} else if len(chunk) > spec.PageBytes && chunk[0] == spec.LayoutVersion {
 			require.True(t, bytes.Contains(loader.memory, chunk[len(chunk)-spec.PageBytes:]))
 		}
 	})

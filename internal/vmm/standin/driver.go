@@ -84,7 +84,7 @@ func (d *driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 // page fault.
 func (i *instance) prepareLaunch(ctx context.Context, isIncoming bool) error {
 	if isIncoming {
-		if err := i.memory.populate(ctx); err != nil {
+		if err := i.memory.populate(); err != nil {
 			return err
 		}
 		i.incoming = newChunkLoader(i.memory.Guest)

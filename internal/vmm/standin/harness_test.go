@@ -96,6 +96,9 @@ func newStormSpec() *apiv1.VmSpec {
 
 // testVM is what the copies of one VM share.
 type testVM struct {
+	// hasOldDestinations selects the chunks of release e5a5bb6.
+	hasOldDestinations bool
+
 	t                testing.TB
 	ctx              context.Context
 	spec             *apiv1.VmSpec
@@ -393,19 +396,26 @@ type testMigration struct {
 func (c *testCopy) startMigration() *testMigration {
 	m := &testMigration{source: c, destination: c.launchCopy(true)}
 	var err error
-	m.outgoing, err = c.guest.StartOutgoing(c.ctx, func(parts ...[]byte) error {
-		m.chunk = m.chunk[:0]
-		for _, part := range parts {
-			m.chunk = append(m.chunk, part...)
-		}
-		if m.editChunk != nil {
-			m.editChunk(m.chunk)
-		}
-		m.sentBytes += len(m.chunk)
-		return m.destination.guest.LoadChunk(m.chunk)
-	})
+	m.outgoing, err = c.guest.StartOutgoing(m)
 	require.NoError(c.t, err)
 	return m
+}
+
+// These implement outgoingLink.
+func (m *testMigration) SupportsChannels() bool               { return !m.source.hasOldDestinations }
+func (m *testMigration) OpenChannels() ([]vmm.Channel, error) { return nil, nil }
+func (m *testMigration) WaitForChunkAck() ([]byte, error)     { return nil, nil }
+
+func (m *testMigration) SendChunk(parts ...[]byte) error {
+	m.chunk = m.chunk[:0]
+	for _, part := range parts {
+		m.chunk = append(m.chunk, part...)
+	}
+	if m.editChunk != nil {
+		m.editChunk(m.chunk)
+	}
+	m.sentBytes += len(m.chunk)
+	return m.destination.guest.LoadChunk(m.chunk)
 }
 
 func (m *testMigration) sendRound() { require.NoError(m.source.t, m.outgoing.SendRound(m.source.ctx)) }

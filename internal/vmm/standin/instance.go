@@ -150,9 +150,9 @@ func (i *instance) setPaused(isPaused bool) {
 
 // StartOutgoing sends the guest nothing, because the guest and the back ends
 // always mark the dirty log.
-func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outgoing, error) {
+func (i *instance) StartOutgoing(link outgoingLink) (*outgoing, error) {
 	i.listThreads()
-	if err := i.memory.populate(ctx); err != nil {
+	if err := i.memory.populate(); err != nil {
 		return nil, err
 	}
 	i.mutex.Lock()
@@ -167,7 +167,7 @@ func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outg
 	if !i.memory.IsLoaded() {
 		return nil, errors.New("the guest's incoming migration has not finished")
 	}
-	started, err := newOutgoing(i, sink)
+	started, err := newOutgoing(i, link)
 	if err != nil {
 		return nil, err
 	}
@@ -178,15 +178,16 @@ func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outg
 func (i *instance) LoadChunk(chunk []byte) error {
 	receiveTime := clock.Now()
 	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.incoming == nil {
+	incoming := i.incoming
+	i.mutex.Unlock()
+	if incoming == nil {
 		return errors.New("the guest has no open incoming migration")
 	}
 	if err := i.memory.retain(); err != nil {
 		return err
 	}
 	defer i.memory.release()
-	return i.incoming.load(chunk, receiveTime)
+	return incoming.load(chunk, receiveTime)
 }
 
 // FinishIncoming publishes the result in shared memory, which costs no wake-up

@@ -1,7 +1,6 @@
 package standin
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -59,7 +58,7 @@ func (m *mappedMemory) close() {
 	m.release()
 }
 
-func (m *mappedMemory) populate(ctx context.Context) error {
+func (m *mappedMemory) populate() error {
 	if m.isPopulated.Load() {
 		return nil
 	}
@@ -67,7 +66,7 @@ func (m *mappedMemory) populate(ctx context.Context) error {
 		return err
 	}
 	defer m.release()
-	if err := m.Populate(ctx); err != nil {
+	if err := m.PopulateSmallPages(); err != nil {
 		return err
 	}
 	m.isPopulated.Store(true)

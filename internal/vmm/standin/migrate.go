@@ -15,7 +15,7 @@ const pauseBudgetDivisor = 8
 
 // Migrate implements vmm.Instance.
 func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions) error {
-	o, err := i.StartOutgoing(ctx, stream.SendChunk)
+	o, err := i.StartOutgoing(stream)
 	if err != nil {
 		return err
 	}
@@ -77,14 +77,14 @@ func (i *instance) EndMigration(context.Context) error {
 // GetSelfPauseTime implements vmm.Instance. The stand-in pauses only on request.
 func (i *instance) GetSelfPauseTime(context.Context) (time.Time, error) { return time.Time{}, nil }
 
-// GetLoadReport implements vmm.Instance. The report is the number of loaded chunks.
+// GetLoadReport implements vmm.Instance. The report is the number of loaded chunks that have a sequence number.
 func (i *instance) GetLoadReport() []byte {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.incoming == nil {
 		return nil
 	}
-	return byteOrder.AppendUint32(nil, i.incoming.nextSequence)
+	return byteOrder.AppendUint32(nil, i.incoming.nextSequence.Load())
 }
 
 // checkLoadReport finds a destination that lacks memory before the guest pauses for it.

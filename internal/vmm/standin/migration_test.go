@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/hugepage"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/history"
 	"drainless/internal/testing/history/check"
@@ -260,7 +261,7 @@ func TestCancelledRoundLosesNoPage(t *testing.T) {
 	require.GreaterOrEqual(t, migration.outgoing.GetRemainingBytes(), vm.spec.MemoryBytes-maxChunkPages*spec.PageBytes)
 	require.ErrorContains(t, migration.destination.guest.FinishIncoming(vm.ctx), "last memory chunk")
 	require.ErrorContains(t, migration.destination.guest.Resume(vm.ctx), "incoming migration")
-	_, err := migration.source.guest.StartOutgoing(vm.ctx, nil)
+	_, err := migration.source.guest.StartOutgoing(migration)
 	require.ErrorContains(t, err, "already has an outgoing migration")
 
 	migration.pauseSource()
@@ -279,7 +280,9 @@ func TestGuestTimeFollowsSourceClock(t *testing.T) {
 	vm := newTestVM(t, vmSpec)
 	migration := vm.bootCopy().startMigration()
 	migration.editChunk = func(chunk []byte) {
-		byteOrder.PutUint64(chunk[16:], byteOrder.Uint64(chunk[16:])+uint64(time.Hour))
+		if chunk[0] != pagesChunkVersion {
+			byteOrder.PutUint64(chunk[16:], byteOrder.Uint64(chunk[16:])+uint64(time.Hour))
+		}
 	}
 	migration.pauseSource()
 	migration.loadState()
@@ -364,4 +367,17 @@ func TestLaunchLeavesNoPageFaultOnGuestMemory(t *testing.T) {
 	require.NoError(t, err)
 	residentKibibytes := regexp.MustCompile(`(?s)memfd:guest-memory.*?Rss: +(\d+) kB`).FindSubmatch(mappings)[1]
 	require.Equal(t, strconv.Itoa(pageCount*spec.PageBytes/kibibyte), string(residentKibibytes), "memory mapped in the guest process")
+}
+
+func TestGuestWithHugePagesMovesInBothFormats(t *testing.T) {
+	vmSpec := newTestSpec()
+	vmSpec.MemoryBytes = hugepage.MinMemoryBytes + 3*spec.PageBytes
+	vm := newTestVM(t, vmSpec)
+	current := vm.bootCopy()
+	for _, vm.hasOldDestinations = range []bool{true, false} {
+		current.waitForCompletions(20)
+		current = current.migrate()
+	}
+	require.Zero(t, current.finishWorkload().ErrorCount)
+	vm.requireCleanHistory()
 }

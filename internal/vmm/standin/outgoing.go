@@ -1,62 +1,56 @@
 package standin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/virtio/guestmem"
-	"drainless/internal/vmm"
+	"drainless/internal/vmm/pages"
 	"drainless/internal/vmm/standin/control"
 	"drainless/internal/vmm/standin/spec"
 )
 
-// A round collects the dirty log one window at a time, just before it copies
-// those pages, so a write that lands earlier in the round is not sent twice.
-const (
-	windowPages    = 4096
-	windowLogBytes = windowPages / 8
-)
-
 var errOutgoingEnded = errors.New("the outgoing migration has ended")
+
+// outgoingLink is the part of vmm.Stream that carries memory.
+type outgoingLink interface {
+	pages.Link
+	SupportsChannels() bool
+}
 
 // outgoing is the source side of one migration. It implements precopy.Memory.
 type outgoing struct {
 	instance    *instance
-	sink        vmm.ChunkSink
+	link        outgoingLink
 	dirtyLog    *guestmem.DirtyLog
-	windows     []*guestmem.DirtyLog
 	isClosed    atomic.Bool
 	isThrottled atomic.Bool
 
 	// sendMutex guards the fields below.
 	sendMutex    sync.Mutex
+	sender       *pages.Sender
 	nextSequence uint32
 	isFinished   bool
-	// pages have been cleared in the dirty log and not sent.
-	pages  []uint64
-	prefix []byte
-	parts  [][]byte
+	header       []byte
 }
 
 // newOutgoing marks all memory dirty. The caller has retained the memory.
-func newOutgoing(source *instance, sink vmm.ChunkSink) (*outgoing, error) {
-	o := &outgoing{instance: source, sink: sink}
+func newOutgoing(source *instance, link outgoingLink) (*outgoing, error) {
+	o := &outgoing{instance: source, link: link}
 	var err error
 	if o.dirtyLog, err = guestmem.WrapDirtyLog(source.memory.DirtyLog); err != nil {
 		return nil, err
 	}
-	for bytes := range slices.Chunk(source.memory.DirtyLog, windowLogBytes) {
-		window, err := guestmem.WrapDirtyLog(bytes)
-		if err != nil {
-			return nil, err
-		}
-		o.windows = append(o.windows, window)
+	config := pages.SenderConfig{Prefix: []byte{pagesChunkVersion}}
+	if !link.SupportsChannels() {
+		config.AppendHeader = func(chunk []byte, indexes []uint64) []byte { return o.appendHeader(chunk, indexes, false) }
 	}
+	o.sender = pages.NewSender(link, source.memory.Guest, config)
 	o.dirtyLog.Mark(0, uint64(len(source.memory.Guest)))
 	return o, nil
 }
@@ -84,67 +78,17 @@ func (o *outgoing) sendDirtyPages(ctx context.Context, isFinal bool) error {
 		return err
 	}
 	defer o.instance.memory.release()
-	for windowIndex, window := range o.windows {
-		firstIndex := len(o.pages)
-		o.pages = window.CollectPages(o.pages)
-		for index := firstIndex; index < len(o.pages); index++ {
-			o.pages[index] += uint64(windowIndex) * windowPages
-		}
-		sentCount := 0
-		var err error
-		for err == nil && len(o.pages)-sentCount > maxChunkPages {
-			if err = o.sendChunk(ctx, o.pages[sentCount:][:maxChunkPages], false); err == nil {
-				sentCount += maxChunkPages
-			}
-		}
-		o.pages = slices.Delete(o.pages, 0, sentCount)
-		if err != nil {
-			return o.restorePages(err)
-		}
-	}
-	if len(o.pages) > 0 || isFinal {
-		if err := o.sendChunk(ctx, o.pages, isFinal); err != nil {
-			return o.restorePages(err)
-		}
-	}
-	o.pages, o.isFinished = o.pages[:0], isFinal
-	return nil
-}
-
-// restorePages marks the unsent pages dirty again, and returns cause.
-func (o *outgoing) restorePages(cause error) error {
-	for _, page := range o.pages {
-		o.dirtyLog.Mark(page*spec.PageBytes, spec.PageBytes)
-	}
-	o.pages = o.pages[:0]
-	return cause
-}
-
-// sendChunk passes the sink views of guest memory, one for each run of pages.
-func (o *outgoing) sendChunk(ctx context.Context, pages []uint64, isFinal bool) error {
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), o.sender.Send(ctx, o.dirtyLog)); err != nil {
 		return err
 	}
-	if o.isClosed.Load() {
-		return errOutgoingEnded
-	}
-	memory := o.instance.memory.Guest
-	header := chunkHeader{isFinal: isFinal, sequence: o.nextSequence, memoryBytes: uint64(len(memory)), sendTime: clock.Now()}
-	o.prefix = appendChunkPrefix(o.prefix[:0], header, pages)
-	o.parts = append(o.parts[:0], o.prefix)
-	for len(pages) > 0 {
-		runLength := 1
-		for runLength < len(pages) && pages[runLength] == pages[0]+uint64(runLength) {
-			runLength++
-		}
-		o.parts = append(o.parts, memory[pages[0]*spec.PageBytes:][:runLength*spec.PageBytes])
-		pages = pages[runLength:]
-	}
-	if err := o.sink(o.parts...); err != nil {
-		return err
-	}
+	o.header, o.isFinished = o.appendHeader(o.header[:0], nil, isFinal), isFinal
+	return o.link.SendChunk(o.header)
+}
+
+func (o *outgoing) appendHeader(chunk []byte, indexes []uint64, isFinal bool) []byte {
+	header := chunkHeader{isFinal: isFinal, sequence: o.nextSequence, memoryBytes: uint64(len(o.instance.memory.Guest)), sendTime: clock.Now()}
 	o.nextSequence++
-	return nil
+	return appendChunkPrefix(chunk, header, indexes)
 }
 
 func (o *outgoing) GetRemainingBytes() uint64 {

@@ -16,13 +16,11 @@ type PageSet struct {
 	Seed  uint64
 }
 
-// Fill gives every page the contents that precede the first write.
-func (s PageSet) Fill() {
-	for index := range s.Pages {
-		random := s.getContents(uint64(index), 0)
-		for word := range s.Pages[index] {
-			s.Pages[index][word] = random.DrawWord()
-		}
+// FillPage gives a page the contents that precede the first write.
+func (s PageSet) FillPage(index uint64) {
+	random, page := s.getContents(index, 0), &s.Pages[index]
+	for word := range page {
+		page[word] = random.DrawWord()
 	}
 }
 

@@ -115,7 +115,9 @@ func TestArrivalsFollowRateAndBursts(t *testing.T) {
 func TestPageSetDetectsEveryLostWrite(t *testing.T) {
 	const pageCount = 13
 	pages := PageSet{Pages: make([]Page, pageCount), Seed: 5}
-	pages.Fill()
+	for index := range pages.Pages {
+		pages.FillPage(uint64(index))
+	}
 	findCorruptPages := func(writeCount uint64) (indexes []uint64) {
 		for position := range uint64(pageCount) {
 			if index, isIntact := pages.Verify(writeCount, position); !isIntact {
@@ -140,7 +142,9 @@ func TestPageSetDetectsEveryLostWrite(t *testing.T) {
 
 func TestPagesAreIncompressible(t *testing.T) {
 	pages := PageSet{Pages: make([]Page, 16)}
-	pages.Fill()
+	for index := range pages.Pages {
+		pages.FillPage(uint64(index))
+	}
 	var compressed bytes.Buffer
 	writer, err := flate.NewWriter(&compressed, flate.BestCompression)
 	require.NoError(t, err)

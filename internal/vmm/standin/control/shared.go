@@ -1,28 +1,16 @@
 package control
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/platform/hugepage"
 	"drainless/internal/virtio/guestmem"
-)
-
-const (
-	// sliceBytes bounds the range of one madvise call. The call holds the address
-	// space's lock, which in an agent all VMs share.
-	sliceBytes = 2 << 20
-	// The kernel takes microseconds to allocate a page, so large memory is
-	// populated in parallel. More threads would exceed a guest's budget of five.
-	maxPopulateThreads = 3
-	minBytesPerThread  = 128 << 20
 )
 
 // Memory is one process's mapping of guest memory and of the shared region. The
@@ -55,19 +43,24 @@ func GetSharedRegionBytes(memoryBytes uint64) uint64 {
 
 // MapMemory maps the two files of a guest. The caller keeps the descriptors.
 func MapMemory(guestDescriptor, sharedDescriptor int, memoryBytes uint64) (*Memory, error) {
-	guest, err := mapFile(guestDescriptor, memoryBytes, 0)
+	guest, err := mapFile(guestDescriptor, memoryBytes)
 	if err != nil {
 		return nil, fmt.Errorf("map guest memory: %w", err)
 	}
-	shared, err := mapFile(sharedDescriptor, GetSharedRegionBytes(memoryBytes), unix.MAP_POPULATE)
+	shared, err := mapFile(sharedDescriptor, GetSharedRegionBytes(memoryBytes))
+	if err == nil {
+		if err = hugepage.Populate(shared); err != nil {
+			err = errors.Join(err, hugepage.Unmap(shared))
+		}
+	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("map the shared region: %w", err), unix.Munmap(guest))
+		return nil, errors.Join(fmt.Errorf("map the shared region: %w", err), hugepage.Unmap(guest))
 	}
 	logBytes := guestmem.GetDirtyLogBytes(memoryBytes)
 	return &Memory{Guest: guest, DirtyLog: shared[:logBytes], shared: shared, header: (*sharedHeader)(unsafe.Pointer(&shared[logBytes]))}, nil
 }
 
-func mapFile(descriptor int, sizeBytes uint64, flags int) ([]byte, error) {
+func mapFile(descriptor int, sizeBytes uint64) ([]byte, error) {
 	var status unix.Stat_t
 	if err := unix.Fstat(descriptor, &status); err != nil {
 		return nil, err
@@ -75,39 +68,23 @@ func mapFile(descriptor int, sizeBytes uint64, flags int) ([]byte, error) {
 	if uint64(status.Size) != sizeBytes {
 		return nil, fmt.Errorf("the file has %d bytes, expected %d", status.Size, sizeBytes)
 	}
-	return unix.Mmap(descriptor, 0, int(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|flags)
+	return hugepage.Map(descriptor, int(sizeBytes))
 }
 
-// Populate allocates and maps every page of guest memory, so that no later
-// access faults. A read fault maps a memfd's page writable, and unlike a write
-// fault it also maps the neighbours that exist.
-func (m *Memory) Populate(ctx context.Context) error {
-	var group errgroup.Group
-	shareBytes := max(minBytesPerThread, (len(m.Guest)/maxPopulateThreads/sliceBytes+1)*sliceBytes)
-	for share := range slices.Chunk(m.Guest, shareBytes) {
-		group.Go(func() error {
-			for slice := range slices.Chunk(share, sliceBytes) {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				if err := unix.Madvise(slice, unix.MADV_POPULATE_READ); err != nil {
-					return fmt.Errorf("populate %d bytes of guest memory: %w", len(m.Guest), err)
-				}
-			}
-			return nil
-		})
+// HasHugePages reports whether guest memory is allocated as huge pages, when it gets its contents.
+func (m *Memory) HasHugePages() bool { return len(m.Guest) >= hugepage.MinMemoryBytes }
+
+// PopulateSmallPages allocates and maps all memory of a guest without huge pages, so that no later
+// access faults. The fault of a huge page that exists takes no longer than that of a small one.
+func (m *Memory) PopulateSmallPages() error {
+	if m.HasHugePages() {
+		return nil
 	}
-	return group.Wait()
+	return hugepage.Populate(m.Guest)
 }
 
-// Unmap releases the mappings, without holding the address space's lock for long.
-func (m *Memory) Unmap() error {
-	var err error
-	for slice := range slices.Chunk(m.Guest, sliceBytes) {
-		err = errors.Join(err, unix.Madvise(slice, unix.MADV_DONTNEED))
-	}
-	return errors.Join(err, unix.Munmap(m.Guest), unix.Munmap(m.shared))
-}
+// Unmap releases the mappings.
+func (m *Memory) Unmap() error { return errors.Join(hugepage.Unmap(m.Guest), hugepage.Unmap(m.shared)) }
 
 // SetLoaded declares that guest memory is complete. clockShift converts the
 // monotonic times of the machine that it came from to this machine's.

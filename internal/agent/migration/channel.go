@@ -1,0 +1,215 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"drainless/internal/agent/pacer"
+	"drainless/internal/handoff"
+	"drainless/internal/platform/processors"
+	"drainless/internal/rpc/frame"
+	"drainless/internal/vmm"
+)
+
+const (
+	// channelsVersion is the first protocol version with frameJoin.
+	channelsVersion = 3
+	maxChannelCount = 16
+	// A smaller guest than minChannelMemoryBytes is copied in less time than its launch takes.
+	minChannelMemoryBytes = 256 << 20
+	memoryBytesPerChannel = 128 << 20
+	channelUnsentBytes    = 1 << 20
+)
+
+// GetChannelCount returns the connections that a guest's migration may open besides its stream.
+func GetChannelCount(memoryBytes uint64) int {
+	if memoryBytes < minChannelMemoryBytes {
+		return 0
+	}
+	return int(min(memoryBytes/memoryBytesPerChannel, maxChannelCount))
+}
+
+// getMaxWriterCount leaves half of the CPUs to the guests and their disks.
+func getMaxWriterCount() int { return max(bulkSlotCount, runtime.NumCPU()/2) }
+
+// joinRequest is the payload of frameJoin, in little-endian order.
+type joinRequest struct{ VMID, AttemptID uint64 }
+
+// channelTarget receives the channels of an incoming attempt.
+type channelTarget struct {
+	incoming Incoming
+	// freeCount more channels may join.
+	freeCount atomic.Int64
+}
+
+// attachChannel closes channel with s. A channel has no idle timeout of its own, and calls recordProgress to restart that of s.
+func (s *stream) attachChannel(channel *stream) (recordProgress func()) {
+	context.AfterFunc(s.openCtx, channel.close)
+	progress := &rate.Sometimes{Interval: time.Second}
+	return func() {
+		progress.Do(func() { _ = s.conn.SetReadDeadline(time.Now().Add(idleTimeout)) }) // It fails only on a closed stream.
+	}
+}
+
+// outgoingChannel implements vmm.Channel.
+type outgoingChannel struct {
+	*stream
+	link           *outgoingLink
+	paced          *pacer.Connection
+	recordProgress func()
+	encodedFrame   []byte
+	// reader is nil until the preamble has arrived.
+	reader *frame.Reader
+}
+
+func (l *outgoingLink) SupportsChannels() bool { return l.version >= channelsVersion }
+
+func (l *outgoingLink) OpenChannels() ([]vmm.Channel, error) {
+	channels := make([]vmm.Channel, l.channelCount)
+	var group errgroup.Group
+	for index := range channels {
+		group.Go(func() (err error) {
+			channels[index], err = l.openChannel()
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("open %d connections for memory: %w", len(channels), err)
+	}
+	return channels, nil
+}
+
+func (l *outgoingLink) openChannel() (*outgoingChannel, error) {
+	c := &outgoingChannel{link: l}
+	dialer := l.endpoint.config.Transport.WithUnsentLimit(channelUnsentBytes).WithSocketControl(func(_, _ string, socket syscall.RawConn) (err error) {
+		c.paced = l.flow.AddSocket(socket)
+		// The pacer keeps the link's queue short, and BBR's own pacing costs CPU time. Any process may select Reno.
+		controlErr := socket.Control(func(descriptor uintptr) {
+			err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		})
+		return cmp.Or(controlErr, os.NewSyscallError("setsockopt", err))
+	})
+	var err error
+	if c.stream, err = l.endpoint.dialStream(l.ctx, dialer, l.destination, peerTimeout); err != nil {
+		return nil, attributeDialError(err)
+	}
+	c.recordProgress = l.attachChannel(c.stream)
+	context.AfterFunc(l.ctx, c.close)
+	request, _ := binary.Append(nil, binary.LittleEndian, joinRequest{l.key.vmID, l.key.attemptID}) // Its size is fixed.
+	return c, c.writeFrame(frameJoin, true, request)
+}
+
+func (c *outgoingChannel) SendChunk(parts ...[]byte) error {
+	return c.link.sendPaced(c.paced, sumLengths(parts), true, func() error {
+		c.encodedFrame = frame.Append(c.encodedFrame[:0], frameChunk, parts...)
+		c.recordProgress()
+		return c.useWriter(func() error {
+			_, err := c.conn.Write(c.encodedFrame)
+			return err
+		})
+	})
+}
+
+func (c *outgoingChannel) WaitForChunkAck() error {
+	if err := c.writeFrame(frameSync, true); err != nil {
+		return err
+	}
+	err := c.conn.SetReadDeadline(time.Now().Add(peerTimeout))
+	if err == nil && c.reader == nil {
+		c.reader = frame.NewReader(c.conn, 0)
+		err = c.reader.ReadPreamble(protocolName, c.version)
+	}
+	kind := frameSynced
+	if err == nil {
+		kind, _, err = c.reader.Next()
+	}
+	if err == nil && kind != frameSynced {
+		err = fmt.Errorf("frame has kind %d, expected %d", kind, frameSynced)
+	}
+	if err != nil {
+		return fmt.Errorf("wait for %s to load memory: %w", c.conn.Peer().Name, err)
+	}
+	return nil
+}
+
+// joinAttempt handles frameJoin. Only the host whose Prepare has created a copy may add channels to it.
+func (s *stream) joinAttempt(payload []byte) (owner *stream, incoming Incoming, err error) {
+	var request joinRequest
+	if _, err := binary.Decode(payload, binary.LittleEndian, &request); err != nil {
+		return nil, nil, fmt.Errorf("decode a join of %d bytes: %w", len(payload), err)
+	}
+	value, _ := s.endpoint.streams.Load(attemptKey{request.VMID, request.AttemptID})
+	if owner, exists := value.(*stream); exists && s.key == (attemptKey{}) && owner.conn.Peer().Name == s.conn.Peer().Name {
+		if target := owner.channelTarget.Load(); target != nil && target.freeCount.Add(-1) >= 0 {
+			return owner, target.incoming, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("%s cannot join attempt %016x on this connection", s.conn.Peer().Name, request.AttemptID)
+}
+
+// serveChannel loads the rest of the connection. Its end fails nothing: a source that still needs the channel notices that itself.
+func (s *stream) serveChannel(join []byte, reader *frame.Reader) error {
+	owner, incoming, err := s.joinAttempt(join)
+	if err != nil {
+		return err
+	}
+	s.unproven.release()
+	recordProgress := owner.attachChannel(s)
+	var loadErr error
+	for err = s.conn.SetReadDeadline(time.Time{}); err == nil; {
+		kind, chunk, readErr := reader.Next()
+		switch {
+		case readErr != nil:
+			return readErr
+		case loadErr != nil: // The source reads the reason on its stream, and must not see a reset first.
+		case kind == frameSync:
+			err = s.writeFrame(frameSynced, true)
+		case kind == frameChunk:
+			s.endpoint.config.Pauses.WaitForPausesUntil(owner.yieldCtx.Done())
+			if loadErr = incoming.LoadChunk(chunk); loadErr != nil {
+				owner.updateVM(func(machine *handoff.Machine) { machine.FailIncoming(owner.key.attemptID, loadErr) })
+			}
+			recordProgress()
+			processors.Yield()
+		default:
+			err = errors.New("a channel carries only memory")
+		}
+	}
+	return err
+}
+
+// countedChannel is a channel as a Transfer gives it to the driver.
+type countedChannel struct {
+	channel  vmm.Channel
+	transfer *Transfer
+}
+
+func (c countedChannel) SendChunk(parts ...[]byte) error {
+	return c.transfer.sendCounted(c.channel.SendChunk, parts)
+}
+
+func (c countedChannel) WaitForChunkAck() error { return attributeToLink(c.channel.WaitForChunkAck()) }
+
+// SupportsChannels implements vmm.Stream.
+func (t *Transfer) SupportsChannels() bool { return t.link.SupportsChannels() }
+
+// OpenChannels implements vmm.Stream.
+func (t *Transfer) OpenChannels() ([]vmm.Channel, error) {
+	channels, err := t.link.OpenChannels()
+	for index, channel := range channels {
+		channels[index] = countedChannel{channel, t}
+	}
+	return channels, attributeToLink(err)
+}

@@ -1,0 +1,255 @@
+package pages
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"drainless/internal/platform/hugepage"
+	"drainless/internal/virtio/guestmem"
+	"drainless/internal/vmm"
+)
+
+const (
+	// Less than minParallelBytes is sent faster on the attempt's stream, which needs no round trip afterwards.
+	minParallelBytes   = 4 << 20
+	minBytesPerChannel = 1 << 20
+	// A huge page is allocated as a whole only if this many of its pages are sent together.
+	minAllocatedPages = pagesPerHugePage / 2
+)
+
+// Link is the part of vmm.Stream that a Sender uses.
+type Link interface {
+	SendChunk(parts ...[]byte) error
+	WaitForChunkAck() (report []byte, err error)
+	OpenChannels() ([]vmm.Channel, error)
+}
+
+// SenderConfig has the optional settings of a Sender.
+type SenderConfig struct {
+	// Prefix begins every chunk, so that the destination's driver can pass the rest to its Loader.
+	Prefix []byte
+	// IsHole reports a range that is not allocated, and so is zero. Reading it would allocate it.
+	IsHole func(offset, sizeBytes uint64) bool
+	// OnPage gets each page exactly as it is sent. It is called concurrently, and must not retain sent.
+	OnPage func(index uint64, sent []byte)
+	// AppendHeader replaces Prefix and the header of a chunk of data. The Sender then sends only such chunks, and uses no channel.
+	AppendHeader func(chunk []byte, indexes []uint64) []byte
+}
+
+// NewHoleTest returns a SenderConfig.IsHole for the memfd descriptor, which must stay open. It moves the file offset.
+func NewHoleTest(descriptor int) func(offset, sizeBytes uint64) bool {
+	return func(offset, sizeBytes uint64) bool {
+		dataOffset, err := unix.Seek(descriptor, int64(offset), unix.SEEK_DATA)
+		return errors.Is(err, unix.ENXIO) || err == nil && uint64(dataOffset) >= offset+sizeBytes
+	}
+}
+
+// Sender is the source's side of one attempt. It is not safe for concurrent use.
+type Sender struct {
+	link   Link
+	memory []byte
+	config SenderConfig
+	// isAllocated is by huge page, on the destination. Only the writer that has claimed its window uses an element.
+	isAllocated  []bool
+	streamWriter *writer
+	// channels are opened by the first Send that can use them.
+	channels          []vmm.Channel
+	channelWriters    []*writer
+	hasOpenedChannels bool
+	// isStreamUnacknowledged is true if a channel could overtake pages on the stream.
+	isStreamUnacknowledged bool
+}
+
+// NewSender returns a Sender of memory, which must stay mapped during each Send.
+func NewSender(link Link, memory []byte, config SenderConfig) *Sender {
+	s := &Sender{link: link, memory: memory, config: config, isAllocated: make([]bool, (len(memory)+hugepage.PageBytes-1)/hugepage.PageBytes)}
+	s.streamWriter, s.hasOpenedChannels = &writer{Sender: s, sink: link.SendChunk}, config.AppendHeader != nil
+	return s
+}
+
+// Send sends the pages of dirtyLog, and clears each bit before it reads its page. Those pages are loaded
+// before any chunk that is sent later. After an error, the pages that it has not sent are dirty again.
+func (s *Sender) Send(ctx context.Context, dirtyLog *guestmem.DirtyLog) error {
+	channelCount, err := s.prepareChannels(dirtyLog)
+	if err != nil {
+		return err
+	}
+	var claimedWindowCount atomic.Uint64
+	if channelCount == 0 {
+		s.isStreamUnacknowledged = true
+		return s.streamWriter.sendWindows(ctx, dirtyLog, &claimedWindowCount)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for index, channel := range s.channels[:channelCount] {
+		group.Go(func() error {
+			// A cancelled Send may be repeated, so its chunks must not stay in flight.
+			err := s.channelWriters[index].sendWindows(ctx, dirtyLog, &claimedWindowCount)
+			if err != nil && ctx.Err() == nil {
+				return err
+			}
+			return errors.Join(channel.WaitForChunkAck(), err)
+		})
+	}
+	return group.Wait()
+}
+
+// prepareChannels returns the number of channels that dirtyLog is worth.
+func (s *Sender) prepareChannels(dirtyLog *guestmem.DirtyLog) (channelCount int, err error) {
+	if s.hasOpenedChannels && len(s.channels) == 0 {
+		return 0, nil
+	}
+	dirtyBytes := dirtyLog.CountPages() * pageBytes
+	if dirtyBytes < minParallelBytes {
+		return 0, nil
+	}
+	if !s.hasOpenedChannels {
+		if s.channels, err = s.link.OpenChannels(); err != nil {
+			return 0, err
+		}
+		s.hasOpenedChannels = true
+		for _, channel := range s.channels {
+			s.channelWriters = append(s.channelWriters, &writer{Sender: s, sink: channel.SendChunk})
+		}
+	}
+	if len(s.channels) > 0 && s.isStreamUnacknowledged {
+		if _, err := s.link.WaitForChunkAck(); err != nil {
+			return 0, err
+		}
+		s.isStreamUnacknowledged = false
+	}
+	return min(len(s.channels), int(dirtyBytes/minBytesPerChannel)), nil
+}
+
+// writer sends the chunks of one connection.
+type writer struct {
+	*Sender
+	sink vmm.ChunkSink
+	// dataPages and zeroRuns have been cleared in the dirty log and not sent.
+	dataPages, zeroRuns        []uint64
+	collectedPages, hugeRuns   []uint64
+	header, observedPageCopies []byte
+	parts                      [][]byte
+}
+
+// sendWindows claims windows one by one, so that a slow connection sends less.
+func (w *writer) sendWindows(ctx context.Context, dirtyLog *guestmem.DirtyLog, claimedCount *atomic.Uint64) error {
+	defer w.restorePages(dirtyLog)
+	for {
+		firstPage := (claimedCount.Add(1) - 1) * windowPages
+		if firstPage*pageBytes >= uint64(len(w.memory)) {
+			return w.sendPending(ctx, 1)
+		}
+		w.collectedPages = dirtyLog.CollectRange(w.collectedPages[:0], firstPage, windowPages)
+		if len(w.collectedPages) == 0 {
+			continue
+		}
+		if err := w.classifyPages(); err != nil {
+			return err
+		}
+		if err := w.sendPending(ctx, MaxDataPages); err != nil {
+			return err
+		}
+	}
+}
+
+// classifyPages moves collectedPages to dataPages and zeroRuns, and has the destination allocate for the former.
+// A page that stops being zero afterwards is dirty again.
+func (w *writer) classifyPages() error {
+	if w.config.AppendHeader != nil {
+		w.dataPages = append(w.dataPages, w.collectedPages...)
+		return nil
+	}
+	w.hugeRuns = w.hugeRuns[:0]
+	for rest := w.collectedPages; len(rest) > 0; {
+		hugeIndex := rest[0] / pagesPerHugePage
+		pageCount, _ := slices.BinarySearch(rest, (hugeIndex+1)*pagesPerHugePage)
+		isNew := !w.isAllocated[hugeIndex] && pageCount >= minAllocatedPages
+		isHole := isNew && w.config.IsHole != nil && w.config.IsHole(hugeIndex*hugepage.PageBytes, hugepage.PageBytes)
+		previousDataCount := len(w.dataPages)
+		for _, index := range rest[:pageCount] {
+			if !isHole && !isZero(getPage(w.memory, index)) {
+				w.dataPages = append(w.dataPages, index)
+				continue
+			}
+			if w.zeroRuns = appendRun(w.zeroRuns, index, 1); w.config.OnPage != nil {
+				w.config.OnPage(index, zeroPage[:])
+			}
+		}
+		isWhole := len(w.memory) >= max(hugepage.MinMemoryBytes, int(hugeIndex+1)*hugepage.PageBytes)
+		if isNew && isWhole && len(w.dataPages) > previousDataCount {
+			w.isAllocated[hugeIndex], w.hugeRuns = true, appendRun(w.hugeRuns, hugeIndex*pagesPerHugePage, pagesPerHugePage)
+		}
+		rest = rest[pageCount:]
+	}
+	return w.sendRuns(kindAllocate, w.hugeRuns)
+}
+
+// sendPending sends while at least minCount data pages, or runs of zero pages, are pending.
+func (w *writer) sendPending(ctx context.Context, minCount int) (err error) {
+	sentCount := 0
+	for err == nil && len(w.dataPages)-sentCount >= minCount {
+		indexes := w.dataPages[sentCount:min(sentCount+MaxDataPages, len(w.dataPages))]
+		if err = ctx.Err(); err == nil {
+			if err = w.sendData(indexes); err == nil {
+				sentCount += len(indexes)
+			}
+		}
+	}
+	w.dataPages = slices.Delete(w.dataPages, 0, sentCount)
+	if err == nil && len(w.zeroRuns) >= 2*minCount {
+		if err = w.sendRuns(kindZero, w.zeroRuns); err == nil {
+			w.zeroRuns = w.zeroRuns[:0]
+		}
+	}
+	return err
+}
+
+func (w *writer) sendRuns(kind byte, runs []uint64) error {
+	for numbers := range slices.Chunk(runs, maxNumberCount) {
+		w.header = appendHeader(append(w.header[:0], w.config.Prefix...), kind, numbers)
+		if err := w.sink(w.header); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendData passes the sink views of guest memory, one for each run of pages.
+func (w *writer) sendData(indexes []uint64) error {
+	if w.config.AppendHeader != nil {
+		w.header = w.config.AppendHeader(w.header[:0], indexes)
+	} else {
+		w.header = appendHeader(append(w.header[:0], w.config.Prefix...), kindData, indexes)
+	}
+	if w.config.OnPage != nil {
+		w.observedPageCopies = w.observedPageCopies[:0]
+		for position, index := range indexes {
+			w.observedPageCopies = append(w.observedPageCopies, getPage(w.memory, index)...)
+			w.config.OnPage(index, w.observedPageCopies[position*pageBytes:])
+		}
+		return w.sink(w.header, w.observedPageCopies)
+	}
+	for w.parts = append(w.parts[:0], w.header); len(indexes) > 0; {
+		runLength := 1
+		for runLength < len(indexes) && indexes[runLength] == indexes[0]+uint64(runLength) {
+			runLength++
+		}
+		w.parts, indexes = append(w.parts, w.memory[indexes[0]*pageBytes:][:runLength*pageBytes]), indexes[runLength:]
+	}
+	return w.sink(w.parts...)
+}
+
+func (w *writer) restorePages(dirtyLog *guestmem.DirtyLog) {
+	for _, index := range w.dataPages {
+		dirtyLog.Mark(index*pageBytes, pageBytes)
+	}
+	for run := range slices.Chunk(w.zeroRuns, 2) {
+		dirtyLog.Mark(run[0]*pageBytes, run[1]*pageBytes)
+	}
+	w.dataPages, w.zeroRuns = w.dataPages[:0], w.zeroRuns[:0]
+}
