@@ -75,6 +75,7 @@ func (l *outgoingLink) runBulk(primary *Conn, endpoint wire.SplitEndpoint) error
 		return err
 	}
 	defer context.AfterFunc(primary.ctx, bulk.Close)()
+	bulk.liveness.isBulk = true
 	bulk.stream.reservation = &processorReservation{reserve: processors.Reserve}
 	var check sync.WaitGroup
 	defer check.Wait()

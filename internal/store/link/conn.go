@@ -126,7 +126,8 @@ func (c *Conn) run(source wire.Source, receive func([]wire.Message)) error {
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	writer.Go(func() { _ = c.fail(c.writeMessages(source)) })
-	c.scheduleTick()
+	tickedConns.add(c)
+	defer tickedConns.remove(c)
 	return c.fail(c.readMessages(receive))
 }
 
@@ -150,12 +151,14 @@ func (c *Conn) writePending(encoder *wire.Encoder, source wire.Source) (err erro
 		if c.liveness.isPingDue.Swap(false) {
 			batch = append(batch, c.newPing())
 		}
+		pingCount := len(batch)
 		if batch = source.Collect(batch); len(batch) == 0 {
 			if !c.schedule.shouldFlush() {
 				return nil
 			}
 			return c.writer.Flush()
 		}
+		c.liveness.unansweredCount.Add(int64(len(batch) - pingCount))
 		for index := range batch {
 			c.schedule.addMessage(batch[index].MaxBatchDelay)
 			kind, header, data := encoder.Encode(&batch[index])
@@ -201,6 +204,7 @@ func (c *Conn) deliverBatch(decoder *wire.Decoder, kind byte, payload []byte, re
 		kind, payload, err = c.reader.Next()
 	}
 	if count > 0 {
+		c.liveness.unansweredCount.Add(-int64(count))
 		c.liveness.isDelivering.Store(true)
 		receive(batch[:count])
 		c.liveness.isDelivering.Store(false)

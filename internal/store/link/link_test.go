@@ -254,7 +254,26 @@ func TestLinkRedialsUntilClosed(t *testing.T) {
 }
 
 func TestSilenceIsCountedInTicks(t *testing.T) {
-	state := liveness{isDialer: true}
+	state := &liveness{isDialer: true}
+	state.unansweredCount.Store(1)
+	requirePingsUntilTimeout(t, state)
+}
+
+func TestIdleLinkPingsOncePerIntervalUntilItsPeerIsSilent(t *testing.T) {
+	for isBulk, intervalTicks := range map[bool]int{false: idlePingTicks, true: bulkIdlePingTicks} {
+		state := &liveness{isDialer: true, isBulk: isBulk}
+		for tick := 1; tick < 3*(intervalTicks+1)+intervalTicks; tick++ {
+			shouldPing, err := state.recordTick()
+			require.NoError(t, err)
+			require.Equal(t, tick%(intervalTicks+1) == intervalTicks, shouldPing, "tick %d", tick)
+			state.hasSent.Store(shouldPing)
+			state.hasReceived.Store(shouldPing)
+		}
+		requirePingsUntilTimeout(t, state)
+	}
+}
+
+func requirePingsUntilTimeout(t *testing.T, state *liveness) {
 	for range dialerSilenceTicks - 1 {
 		shouldPing, err := state.recordTick()
 		require.NoError(t, err)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -10,43 +11,54 @@ import (
 // itself suspended or starved does not blame its peers.
 const (
 	tickInterval = 400 * time.Millisecond
-	// dialerSilenceTicks ends a connection 6 to 6.4 s after its last byte. No
-	// request waits for that, since a quorum needs only the other two nodes. A
+	// dialerSilenceTicks ends a connection that has owed a reply, and sent no byte, for 6 to
+	// 6.4 s. No request waits for that, since a quorum needs only the other two nodes. A
 	// shorter limit takes a node that is short of CPU time for an unreachable one.
 	dialerSilenceTicks = 15
+	// idlePingTicks separates the pings of an idle connection. It is just above the interval at which
+	// a session repeats its fence, so a link with a session needs none. See journal/decisions/idle-links.md.
+	idlePingTicks = 13
+	// bulkIdlePingTicks applies to a bulk connection, whose primary connection finds a silent peer.
+	bulkIdlePingTicks = 100
 	// acceptorSilenceTicks only frees the connections of vanished peers. It is
 	// long so that requests that the network delays still arrive.
 	acceptorSilenceTicks = 300
 )
 
-// tickOrigin aligns the ticks of all connections, so they wake the process once.
-var tickOrigin = time.Now()
-
-// liveness detects a silent peer. The dialer pings when a direction is idle.
-// The acceptor answers pings and, because a ping may wait behind data, also
-// sends an answer unasked while it is making progress or applying backpressure.
+// liveness detects a silent peer. The dialer pings at each tick in which it waits for a reply
+// and receives nothing. The acceptor answers pings and, because a ping may wait behind
+// data, also sends an answer unasked while it is making progress or applying backpressure.
 type liveness struct {
-	isDialer     bool
-	hasReceived  atomic.Bool
-	hasSent      atomic.Bool
-	isDelivering atomic.Bool
-	isPingDue    atomic.Bool
-	silentTicks  atomic.Int32
+	isDialer, isBulk bool
+	hasReceived      atomic.Bool
+	hasSent          atomic.Bool
+	isDelivering     atomic.Bool
+	isPingDue        atomic.Bool
+	// unansweredCount is the number of messages sent minus those received, without pings.
+	unansweredCount atomic.Int64
+
+	// These belong to the caller of recordTick.
+	silentTicks, ticksSinceSend int
 }
 
 // recordTick reports whether to send a ping, or an error if the peer has been silent too long.
 func (l *liveness) recordTick() (shouldPing bool, err error) {
 	hasSent := l.hasSent.Swap(false)
+	if l.ticksSinceSend++; hasSent {
+		l.ticksSinceSend = 0
+	}
 	// While the reader is delivering, it cannot observe the peer.
 	isActive := l.hasReceived.Swap(false) || l.isDelivering.Load()
-	maxSilentTicks := int32(acceptorSilenceTicks)
+	maxSilentTicks, isWaiting := acceptorSilenceTicks, true
 	shouldPing = isActive && !hasSent
 	if l.isDialer {
-		maxSilentTicks, shouldPing = dialerSilenceTicks, !isActive || !hasSent
+		isIdlePingDue := l.ticksSinceSend >= bulkIdlePingTicks || !l.isBulk && l.ticksSinceSend >= idlePingTicks
+		isWaiting = isIdlePingDue || l.silentTicks > 0 || l.unansweredCount.Load() > 0 || hasSent
+		maxSilentTicks, shouldPing = dialerSilenceTicks, isIdlePingDue || isWaiting && !isActive
 	}
-	if isActive {
-		l.silentTicks.Store(0)
-	} else if l.silentTicks.Add(1) >= maxSilentTicks {
+	if isActive || !isWaiting {
+		l.silentTicks = 0
+	} else if l.silentTicks++; l.silentTicks >= maxSilentTicks {
 		return false, fmt.Errorf("peer has sent nothing for %s", time.Duration(maxSilentTicks)*tickInterval)
 	}
 	return shouldPing, nil
@@ -57,20 +69,42 @@ func (c *Conn) requestPing() {
 	c.Wake()
 }
 
-// scheduleTick runs the liveness ticks until the connection has ended.
-func (c *Conn) scheduleTick() {
-	time.AfterFunc(tickInterval-time.Since(tickOrigin)%tickInterval, func() {
-		if c.ctx.Err() != nil {
-			return
-		}
-		shouldPing, err := c.liveness.recordTick()
-		if err != nil {
+// tickedConns has the running connections of the process. They share one timer, so
+// an idle connection costs a few loads per tick and no goroutine switch.
+var tickedConns = connSet{conns: map[*Conn]struct{}{}}
+
+type connSet struct {
+	mutex          sync.Mutex
+	conns          map[*Conn]struct{}
+	isTimerRunning bool
+}
+
+func (s *connSet) add(c *Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.conns[c] = struct{}{}; !s.isTimerRunning {
+		s.isTimerRunning = true
+		time.AfterFunc(tickInterval, s.runTick)
+	}
+}
+
+func (s *connSet) remove(c *Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.conns, c)
+}
+
+func (s *connSet) runTick() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.conns {
+		if shouldPing, err := c.liveness.recordTick(); err != nil {
 			_ = c.fail(err)
-			return
-		}
-		if shouldPing {
+		} else if shouldPing {
 			c.requestPing()
 		}
-		c.scheduleTick()
-	})
+	}
+	if s.isTimerRunning = len(s.conns) > 0; s.isTimerRunning {
+		time.AfterFunc(tickInterval, s.runTick)
+	}
 }
