@@ -11,6 +11,9 @@ Those were ported by hand. This entry has what differs.
 | How is a range pulled that the replica lacks? | Without its digests (047c572) | Such a pull cannot list what the replica has, so both sources send everything. |
 | | **Down to the chunks, with the two sources starting at opposite ends** | Each sends half, and then finds equal digests. A trimmed range costs 12 bytes per 4 MiB once. |
 
+The level first went into `Sequence`, as in 047c572. That field has since become the tag of the position, so an upgraded node took a tag for a level and
+compared for ever. The simulation passed, because both sides were new; the rolling upgrade on real processes found it.
+
 The first version compared 512 MiB at a time, which doubled the pulls of a zero range. A comparison now covers 1 GiB.
 
 Not ported: batched writes of pulled extents, position reports only to the peers of changed segments, and turns between a link's transfers.

@@ -36,8 +36,8 @@ func (s *segment) newRootComparison() step {
 
 // listDigests answers a comparison.
 func (s *segment) listDigests(request, reply *wire.Message) {
-	reply.Sequence = min(request.Sequence, maxDigestLevel)
-	digests := s.listRangeDigests(reply.Sequence, request.FirstBlock, uint64(request.BlockCount), wire.MaxDigestCount+1)
+	reply.SetDigestLevel(min(request.GetDigestLevel(), maxDigestLevel))
+	digests := s.listRangeDigests(reply.GetDigestLevel(), request.FirstBlock, uint64(request.BlockCount), wire.MaxDigestCount+1)
 	if len(digests) > wire.MaxDigestCount {
 		reply.Flags |= wire.FlagMore
 		reply.FirstBlock = getChunkStart(digests[wire.MaxDigestCount].Chunk)
@@ -85,7 +85,7 @@ func (s *segment) listDifferingDigests(level uint64, digests []wire.Digest) (dif
 
 // listNextSteps returns the comparisons or the pulls that follow from the reply to a comparison.
 func (p *pair) listNextSteps(reply *wire.Message) (steps []step) {
-	level := min(reply.Sequence, maxDigestLevel)
+	level := min(reply.GetDigestLevel(), maxDigestLevel)
 	digests := p.segment.listDifferingDigests(level, reply.Body.Digests)
 	if level == 0 {
 		return listPulls(digests)

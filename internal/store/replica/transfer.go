@@ -185,7 +185,8 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 		t.fillFormerRequest(&request)
 		return request, nil
 	case next.kind == wire.KindCompare:
-		request.Sequence, body.Limit = next.level, s.getHighestUnsettled()
+		request.SetDigestLevel(next.level)
+		body.Limit = s.getHighestUnsettled()
 		request.BlockCount = uint32(next.endBlock - min(next.firstBlock, next.endBlock))
 	case next.kind == wire.KindPullUnsettled:
 		unsettled := slices.DeleteFunc(s.node.engine.ListUnsettled(s.key), func(extent engine.Extent) bool { return extent.Version.Less(next.cursor) })

@@ -92,7 +92,7 @@ func TestCatchUpFromAPeerWithoutADigestTree(t *testing.T) {
 	f := newCustomFixture(t, storetest.Config{}, largeSegmentBlocks, largeSegmentBlocks)
 	f.observe = func(packet *storetest.Packet) {
 		if packet.Message.Kind == wire.KindCompare && !packet.Message.IsReply() {
-			packet.Message.Sequence = 0
+			packet.Message.SetDigestLevel(0)
 			require.Zero(t, packet.Message.BlockCount)
 		}
 	}

@@ -58,8 +58,8 @@ const (
 	// Position that the peer remembers of the sender.
 	KindWitness
 	// KindCompare exchanges Body.State and returns Body.Digests from FirstBlock on.
-	// Body.Limit is the highest unsettled version of each side. Sequence is the level of the digests,
-	// which the reply may lower. BlockCount, unless it is zero, bounds the range.
+	// Body.Limit is the highest unsettled version of each side. The reply may lower
+	// the level of the digests: see GetDigestLevel. BlockCount, unless it is zero, bounds the range.
 	KindCompare
 	// KindPullSettled returns the settled versions that are higher than those in
 	// the request's Body.Extents, from FirstBlock to the end of its chunk.
@@ -241,6 +241,13 @@ type Message struct {
 
 // IsReply reports whether the message answers a request.
 func (m *Message) IsReply() bool { return m.Flags&FlagReply != 0 }
+
+// GetDigestLevel returns the level of a KindCompare or its reply. It shares Watermark, which
+// a node without a tree of digests ignores in the request and leaves zero in the reply.
+func (m *Message) GetDigestLevel() uint64 { return m.Watermark.Sequence }
+
+// SetDigestLevel sets the result of GetDigestLevel.
+func (m *Message) SetDigestLevel(level uint64) { m.Watermark.Sequence = level }
 
 // GetPositionTag returns the node's MAC of Position. It is zero in a write
 // request, and for a position from a node that makes no tags.
