@@ -38,7 +38,7 @@ var File_api_v1_operator_proto protoreflect.FileDescriptor
 
 const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\x95\x1e\n" +
+	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\x81\x1f\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12W\n" +
@@ -81,7 +81,8 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\tListWaves\x12\x1e.drainless.v1.ListWavesRequest\x1a\x1f.drainless.v1.ListWavesResponse\x12C\n" +
 	"\vControlWave\x12 .drainless.v1.ControlWaveRequest\x1a\x12.drainless.v1.Wave\x12X\n" +
 	"\rListWaveHosts\x12\".drainless.v1.ListWaveHostsRequest\x1a#.drainless.v1.ListWaveHostsResponse\x12[\n" +
-	"\x0eClaimWaveHosts\x12#.drainless.v1.ClaimWaveHostsRequest\x1a$.drainless.v1.ClaimWaveHostsResponse\x12a\n" +
+	"\x0eClaimWaveHosts\x12#.drainless.v1.ClaimWaveHostsRequest\x1a$.drainless.v1.ClaimWaveHostsResponse\x12j\n" +
+	"\x13ExchangeWaveNotices\x12(.drainless.v1.ExchangeWaveNoticesRequest\x1a).drainless.v1.ExchangeWaveNoticesResponse\x12a\n" +
 	"\x10AcknowledgePatch\x12%.drainless.v1.AcknowledgePatchRequest\x1a&.drainless.v1.AcknowledgePatchResponse\x12[\n" +
 	"\x0eListMigrations\x12#.drainless.v1.ListMigrationsRequest\x1a$.drainless.v1.ListMigrationsResponse\x12J\n" +
 	"\fGetMigration\x12!.drainless.v1.GetMigrationRequest\x1a\x17.drainless.v1.Migration\x12P\n" +
@@ -97,90 +98,92 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\fAbandonStore\x12!.drainless.v1.AbandonStoreRequest\x1a\x13.drainless.v1.StoreB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var file_api_v1_operator_proto_goTypes = []any{
-	(*GetLeaderRequest)(nil),           // 0: drainless.v1.GetLeaderRequest
-	(*GetClusterStatusRequest)(nil),    // 1: drainless.v1.GetClusterStatusRequest
-	(*ReconcileClusterRequest)(nil),    // 2: drainless.v1.ReconcileClusterRequest
-	(*CreateDiskRequest)(nil),          // 3: drainless.v1.CreateDiskRequest
-	(*ListDisksRequest)(nil),           // 4: drainless.v1.ListDisksRequest
-	(*DeleteDiskRequest)(nil),          // 5: drainless.v1.DeleteDiskRequest
-	(*GrantDiskRequest)(nil),           // 6: drainless.v1.GrantDiskRequest
-	(*RenewDiskGrantRequest)(nil),      // 7: drainless.v1.RenewDiskGrantRequest
-	(*ReleaseDiskRequest)(nil),         // 8: drainless.v1.ReleaseDiskRequest
-	(*RecoverDiskRequest)(nil),         // 9: drainless.v1.RecoverDiskRequest
-	(*ListOrphanDisksRequest)(nil),     // 10: drainless.v1.ListOrphanDisksRequest
-	(*AdoptDiskRequest)(nil),           // 11: drainless.v1.AdoptDiskRequest
-	(*CreateVmRequest)(nil),            // 12: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),             // 13: drainless.v1.ListVmsRequest
-	(*GetVmRequest)(nil),               // 14: drainless.v1.GetVmRequest
-	(*UpdateVmRequest)(nil),            // 15: drainless.v1.UpdateVmRequest
-	(*MigrateVmRequest)(nil),           // 16: drainless.v1.MigrateVmRequest
-	(*StopVmRequest)(nil),              // 17: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),             // 18: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),            // 19: drainless.v1.DeleteVmRequest
-	(*ControlGuestRequest)(nil),        // 20: drainless.v1.ControlGuestRequest
-	(*ListHostsRequest)(nil),           // 21: drainless.v1.ListHostsRequest
-	(*GetHostRequest)(nil),             // 22: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),         // 23: drainless.v1.CordonHostsRequest
-	(*UncordonHostsRequest)(nil),       // 24: drainless.v1.UncordonHostsRequest
-	(*DrainHostsRequest)(nil),          // 25: drainless.v1.DrainHostsRequest
-	(*GetDrainRequest)(nil),            // 26: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),     // 27: drainless.v1.ConfirmHostDownRequest
-	(*RemoveHostRequest)(nil),          // 28: drainless.v1.RemoveHostRequest
-	(*ApproveHostsRequest)(nil),        // 29: drainless.v1.ApproveHostsRequest
-	(*WaitForSafeHostsRequest)(nil),    // 30: drainless.v1.WaitForSafeHostsRequest
-	(*PlanWaveRequest)(nil),            // 31: drainless.v1.PlanWaveRequest
-	(*StartWaveRequest)(nil),           // 32: drainless.v1.StartWaveRequest
-	(*GetWaveRequest)(nil),             // 33: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),           // 34: drainless.v1.ListWavesRequest
-	(*ControlWaveRequest)(nil),         // 35: drainless.v1.ControlWaveRequest
-	(*ListWaveHostsRequest)(nil),       // 36: drainless.v1.ListWaveHostsRequest
-	(*ClaimWaveHostsRequest)(nil),      // 37: drainless.v1.ClaimWaveHostsRequest
-	(*AcknowledgePatchRequest)(nil),    // 38: drainless.v1.AcknowledgePatchRequest
-	(*ListMigrationsRequest)(nil),      // 39: drainless.v1.ListMigrationsRequest
-	(*GetMigrationRequest)(nil),        // 40: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),     // 41: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),    // 42: drainless.v1.ResolveMigrationRequest
-	(*ListStoresRequest)(nil),          // 43: drainless.v1.ListStoresRequest
-	(*AddStoreRequest)(nil),            // 44: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),         // 45: drainless.v1.RemoveStoreRequest
-	(*SetStoreMaintenanceRequest)(nil), // 46: drainless.v1.SetStoreMaintenanceRequest
-	(*ConfirmStoreEmptyRequest)(nil),   // 47: drainless.v1.ConfirmStoreEmptyRequest
-	(*ConfirmStoreDownRequest)(nil),    // 48: drainless.v1.ConfirmStoreDownRequest
-	(*AbandonStoreRequest)(nil),        // 49: drainless.v1.AbandonStoreRequest
-	(*GetLeaderResponse)(nil),          // 50: drainless.v1.GetLeaderResponse
-	(*ClusterStatus)(nil),              // 51: drainless.v1.ClusterStatus
-	(*Reconciliation)(nil),             // 52: drainless.v1.Reconciliation
-	(*Disk)(nil),                       // 53: drainless.v1.Disk
-	(*ListDisksResponse)(nil),          // 54: drainless.v1.ListDisksResponse
-	(*DeleteDiskResponse)(nil),         // 55: drainless.v1.DeleteDiskResponse
-	(*GrantDiskResponse)(nil),          // 56: drainless.v1.GrantDiskResponse
-	(*RenewDiskGrantResponse)(nil),     // 57: drainless.v1.RenewDiskGrantResponse
-	(*ReleaseDiskResponse)(nil),        // 58: drainless.v1.ReleaseDiskResponse
-	(*RecoveryPlan)(nil),               // 59: drainless.v1.RecoveryPlan
-	(*ListOrphanDisksResponse)(nil),    // 60: drainless.v1.ListOrphanDisksResponse
-	(*Vm)(nil),                         // 61: drainless.v1.Vm
-	(*ListVmsResponse)(nil),            // 62: drainless.v1.ListVmsResponse
-	(*MigrateVmResponse)(nil),          // 63: drainless.v1.MigrateVmResponse
-	(*DeleteVmResponse)(nil),           // 64: drainless.v1.DeleteVmResponse
-	(*GuestStatus)(nil),                // 65: drainless.v1.GuestStatus
-	(*ListHostsResponse)(nil),          // 66: drainless.v1.ListHostsResponse
-	(*Host)(nil),                       // 67: drainless.v1.Host
-	(*CordonHostsResponse)(nil),        // 68: drainless.v1.CordonHostsResponse
-	(*UncordonHostsResponse)(nil),      // 69: drainless.v1.UncordonHostsResponse
-	(*Drain)(nil),                      // 70: drainless.v1.Drain
-	(*RemoveHostResponse)(nil),         // 71: drainless.v1.RemoveHostResponse
-	(*ApproveHostsResponse)(nil),       // 72: drainless.v1.ApproveHostsResponse
-	(*WaitForSafeHostsResponse)(nil),   // 73: drainless.v1.WaitForSafeHostsResponse
-	(*WavePlan)(nil),                   // 74: drainless.v1.WavePlan
-	(*Wave)(nil),                       // 75: drainless.v1.Wave
-	(*ListWavesResponse)(nil),          // 76: drainless.v1.ListWavesResponse
-	(*ListWaveHostsResponse)(nil),      // 77: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsResponse)(nil),     // 78: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchResponse)(nil),   // 79: drainless.v1.AcknowledgePatchResponse
-	(*ListMigrationsResponse)(nil),     // 80: drainless.v1.ListMigrationsResponse
-	(*Migration)(nil),                  // 81: drainless.v1.Migration
-	(*ListStoresResponse)(nil),         // 82: drainless.v1.ListStoresResponse
-	(*Store)(nil),                      // 83: drainless.v1.Store
+	(*GetLeaderRequest)(nil),            // 0: drainless.v1.GetLeaderRequest
+	(*GetClusterStatusRequest)(nil),     // 1: drainless.v1.GetClusterStatusRequest
+	(*ReconcileClusterRequest)(nil),     // 2: drainless.v1.ReconcileClusterRequest
+	(*CreateDiskRequest)(nil),           // 3: drainless.v1.CreateDiskRequest
+	(*ListDisksRequest)(nil),            // 4: drainless.v1.ListDisksRequest
+	(*DeleteDiskRequest)(nil),           // 5: drainless.v1.DeleteDiskRequest
+	(*GrantDiskRequest)(nil),            // 6: drainless.v1.GrantDiskRequest
+	(*RenewDiskGrantRequest)(nil),       // 7: drainless.v1.RenewDiskGrantRequest
+	(*ReleaseDiskRequest)(nil),          // 8: drainless.v1.ReleaseDiskRequest
+	(*RecoverDiskRequest)(nil),          // 9: drainless.v1.RecoverDiskRequest
+	(*ListOrphanDisksRequest)(nil),      // 10: drainless.v1.ListOrphanDisksRequest
+	(*AdoptDiskRequest)(nil),            // 11: drainless.v1.AdoptDiskRequest
+	(*CreateVmRequest)(nil),             // 12: drainless.v1.CreateVmRequest
+	(*ListVmsRequest)(nil),              // 13: drainless.v1.ListVmsRequest
+	(*GetVmRequest)(nil),                // 14: drainless.v1.GetVmRequest
+	(*UpdateVmRequest)(nil),             // 15: drainless.v1.UpdateVmRequest
+	(*MigrateVmRequest)(nil),            // 16: drainless.v1.MigrateVmRequest
+	(*StopVmRequest)(nil),               // 17: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),              // 18: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),             // 19: drainless.v1.DeleteVmRequest
+	(*ControlGuestRequest)(nil),         // 20: drainless.v1.ControlGuestRequest
+	(*ListHostsRequest)(nil),            // 21: drainless.v1.ListHostsRequest
+	(*GetHostRequest)(nil),              // 22: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),          // 23: drainless.v1.CordonHostsRequest
+	(*UncordonHostsRequest)(nil),        // 24: drainless.v1.UncordonHostsRequest
+	(*DrainHostsRequest)(nil),           // 25: drainless.v1.DrainHostsRequest
+	(*GetDrainRequest)(nil),             // 26: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),      // 27: drainless.v1.ConfirmHostDownRequest
+	(*RemoveHostRequest)(nil),           // 28: drainless.v1.RemoveHostRequest
+	(*ApproveHostsRequest)(nil),         // 29: drainless.v1.ApproveHostsRequest
+	(*WaitForSafeHostsRequest)(nil),     // 30: drainless.v1.WaitForSafeHostsRequest
+	(*PlanWaveRequest)(nil),             // 31: drainless.v1.PlanWaveRequest
+	(*StartWaveRequest)(nil),            // 32: drainless.v1.StartWaveRequest
+	(*GetWaveRequest)(nil),              // 33: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),            // 34: drainless.v1.ListWavesRequest
+	(*ControlWaveRequest)(nil),          // 35: drainless.v1.ControlWaveRequest
+	(*ListWaveHostsRequest)(nil),        // 36: drainless.v1.ListWaveHostsRequest
+	(*ClaimWaveHostsRequest)(nil),       // 37: drainless.v1.ClaimWaveHostsRequest
+	(*ExchangeWaveNoticesRequest)(nil),  // 38: drainless.v1.ExchangeWaveNoticesRequest
+	(*AcknowledgePatchRequest)(nil),     // 39: drainless.v1.AcknowledgePatchRequest
+	(*ListMigrationsRequest)(nil),       // 40: drainless.v1.ListMigrationsRequest
+	(*GetMigrationRequest)(nil),         // 41: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),      // 42: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),     // 43: drainless.v1.ResolveMigrationRequest
+	(*ListStoresRequest)(nil),           // 44: drainless.v1.ListStoresRequest
+	(*AddStoreRequest)(nil),             // 45: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),          // 46: drainless.v1.RemoveStoreRequest
+	(*SetStoreMaintenanceRequest)(nil),  // 47: drainless.v1.SetStoreMaintenanceRequest
+	(*ConfirmStoreEmptyRequest)(nil),    // 48: drainless.v1.ConfirmStoreEmptyRequest
+	(*ConfirmStoreDownRequest)(nil),     // 49: drainless.v1.ConfirmStoreDownRequest
+	(*AbandonStoreRequest)(nil),         // 50: drainless.v1.AbandonStoreRequest
+	(*GetLeaderResponse)(nil),           // 51: drainless.v1.GetLeaderResponse
+	(*ClusterStatus)(nil),               // 52: drainless.v1.ClusterStatus
+	(*Reconciliation)(nil),              // 53: drainless.v1.Reconciliation
+	(*Disk)(nil),                        // 54: drainless.v1.Disk
+	(*ListDisksResponse)(nil),           // 55: drainless.v1.ListDisksResponse
+	(*DeleteDiskResponse)(nil),          // 56: drainless.v1.DeleteDiskResponse
+	(*GrantDiskResponse)(nil),           // 57: drainless.v1.GrantDiskResponse
+	(*RenewDiskGrantResponse)(nil),      // 58: drainless.v1.RenewDiskGrantResponse
+	(*ReleaseDiskResponse)(nil),         // 59: drainless.v1.ReleaseDiskResponse
+	(*RecoveryPlan)(nil),                // 60: drainless.v1.RecoveryPlan
+	(*ListOrphanDisksResponse)(nil),     // 61: drainless.v1.ListOrphanDisksResponse
+	(*Vm)(nil),                          // 62: drainless.v1.Vm
+	(*ListVmsResponse)(nil),             // 63: drainless.v1.ListVmsResponse
+	(*MigrateVmResponse)(nil),           // 64: drainless.v1.MigrateVmResponse
+	(*DeleteVmResponse)(nil),            // 65: drainless.v1.DeleteVmResponse
+	(*GuestStatus)(nil),                 // 66: drainless.v1.GuestStatus
+	(*ListHostsResponse)(nil),           // 67: drainless.v1.ListHostsResponse
+	(*Host)(nil),                        // 68: drainless.v1.Host
+	(*CordonHostsResponse)(nil),         // 69: drainless.v1.CordonHostsResponse
+	(*UncordonHostsResponse)(nil),       // 70: drainless.v1.UncordonHostsResponse
+	(*Drain)(nil),                       // 71: drainless.v1.Drain
+	(*RemoveHostResponse)(nil),          // 72: drainless.v1.RemoveHostResponse
+	(*ApproveHostsResponse)(nil),        // 73: drainless.v1.ApproveHostsResponse
+	(*WaitForSafeHostsResponse)(nil),    // 74: drainless.v1.WaitForSafeHostsResponse
+	(*WavePlan)(nil),                    // 75: drainless.v1.WavePlan
+	(*Wave)(nil),                        // 76: drainless.v1.Wave
+	(*ListWavesResponse)(nil),           // 77: drainless.v1.ListWavesResponse
+	(*ListWaveHostsResponse)(nil),       // 78: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsResponse)(nil),      // 79: drainless.v1.ClaimWaveHostsResponse
+	(*ExchangeWaveNoticesResponse)(nil), // 80: drainless.v1.ExchangeWaveNoticesResponse
+	(*AcknowledgePatchResponse)(nil),    // 81: drainless.v1.AcknowledgePatchResponse
+	(*ListMigrationsResponse)(nil),      // 82: drainless.v1.ListMigrationsResponse
+	(*Migration)(nil),                   // 83: drainless.v1.Migration
+	(*ListStoresResponse)(nil),          // 84: drainless.v1.ListStoresResponse
+	(*Store)(nil),                       // 85: drainless.v1.Store
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
@@ -221,70 +224,72 @@ var file_api_v1_operator_proto_depIdxs = []int32{
 	35, // 35: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
 	36, // 36: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
 	37, // 37: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
-	38, // 38: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
-	39, // 39: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	40, // 40: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	41, // 41: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	42, // 42: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	43, // 43: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	44, // 44: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	45, // 45: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	46, // 46: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
-	47, // 47: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
-	48, // 48: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
-	49, // 49: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
-	50, // 50: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	51, // 51: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	52, // 52: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
-	53, // 53: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	54, // 54: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	55, // 55: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	56, // 56: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	57, // 57: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
-	58, // 58: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
-	59, // 59: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
-	60, // 60: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
-	53, // 61: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
-	61, // 62: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	62, // 63: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	61, // 64: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	61, // 65: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
-	63, // 66: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	61, // 67: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	61, // 68: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	64, // 69: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	65, // 70: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	66, // 71: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	67, // 72: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	68, // 73: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	69, // 74: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	70, // 75: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	70, // 76: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	67, // 77: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	71, // 78: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
-	72, // 79: drainless.v1.OperatorService.ApproveHosts:output_type -> drainless.v1.ApproveHostsResponse
-	73, // 80: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	74, // 81: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	75, // 82: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	75, // 83: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	76, // 84: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	75, // 85: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	77, // 86: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	78, // 87: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	79, // 88: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	80, // 89: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	81, // 90: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	81, // 91: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	61, // 92: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	82, // 93: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	83, // 94: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	83, // 95: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	83, // 96: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
-	83, // 97: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
-	83, // 98: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
-	83, // 99: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
-	50, // [50:100] is the sub-list for method output_type
-	0,  // [0:50] is the sub-list for method input_type
+	38, // 38: drainless.v1.OperatorService.ExchangeWaveNotices:input_type -> drainless.v1.ExchangeWaveNoticesRequest
+	39, // 39: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	40, // 40: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	41, // 41: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	42, // 42: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	43, // 43: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	44, // 44: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	45, // 45: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	46, // 46: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	47, // 47: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
+	48, // 48: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
+	49, // 49: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
+	50, // 50: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
+	51, // 51: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	52, // 52: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	53, // 53: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
+	54, // 54: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	55, // 55: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	56, // 56: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	57, // 57: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	58, // 58: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
+	59, // 59: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	60, // 60: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
+	61, // 61: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
+	54, // 62: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
+	62, // 63: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	63, // 64: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	62, // 65: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	62, // 66: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
+	64, // 67: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	62, // 68: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	62, // 69: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	65, // 70: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	66, // 71: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	67, // 72: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	68, // 73: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	69, // 74: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	70, // 75: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	71, // 76: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	71, // 77: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	68, // 78: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	72, // 79: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
+	73, // 80: drainless.v1.OperatorService.ApproveHosts:output_type -> drainless.v1.ApproveHostsResponse
+	74, // 81: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	75, // 82: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	76, // 83: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	76, // 84: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	77, // 85: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	76, // 86: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	78, // 87: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	79, // 88: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	80, // 89: drainless.v1.OperatorService.ExchangeWaveNotices:output_type -> drainless.v1.ExchangeWaveNoticesResponse
+	81, // 90: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	82, // 91: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	83, // 92: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	83, // 93: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	62, // 94: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	84, // 95: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	85, // 96: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	85, // 97: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	85, // 98: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
+	85, // 99: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
+	85, // 100: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
+	85, // 101: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
+	51, // [51:102] is the sub-list for method output_type
+	0,  // [0:51] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -71,6 +71,7 @@ const (
 	OperatorService_ControlWave_FullMethodName         = "/drainless.v1.OperatorService/ControlWave"
 	OperatorService_ListWaveHosts_FullMethodName       = "/drainless.v1.OperatorService/ListWaveHosts"
 	OperatorService_ClaimWaveHosts_FullMethodName      = "/drainless.v1.OperatorService/ClaimWaveHosts"
+	OperatorService_ExchangeWaveNotices_FullMethodName = "/drainless.v1.OperatorService/ExchangeWaveNotices"
 	OperatorService_AcknowledgePatch_FullMethodName    = "/drainless.v1.OperatorService/AcknowledgePatch"
 	OperatorService_ListMigrations_FullMethodName      = "/drainless.v1.OperatorService/ListMigrations"
 	OperatorService_GetMigration_FullMethodName        = "/drainless.v1.OperatorService/GetMigration"
@@ -145,6 +146,8 @@ type OperatorServiceClient interface {
 	ListWaveHosts(ctx context.Context, in *ListWaveHostsRequest, opts ...grpc.CallOption) (*ListWaveHostsResponse, error)
 	// Gives each safe host to one caller, who patches it. A controller runs no command.
 	ClaimWaveHosts(ctx context.Context, in *ClaimWaveHostsRequest, opts ...grpc.CallOption) (*ClaimWaveHostsResponse, error)
+	// Reports and returns the notices of a wave with sends_notices. It is idempotent.
+	ExchangeWaveNotices(ctx context.Context, in *ExchangeWaveNoticesRequest, opts ...grpc.CallOption) (*ExchangeWaveNoticesResponse, error)
 	AcknowledgePatch(ctx context.Context, in *AcknowledgePatchRequest, opts ...grpc.CallOption) (*AcknowledgePatchResponse, error)
 	ListMigrations(ctx context.Context, in *ListMigrationsRequest, opts ...grpc.CallOption) (*ListMigrationsResponse, error)
 	GetMigration(ctx context.Context, in *GetMigrationRequest, opts ...grpc.CallOption) (*Migration, error)
@@ -556,6 +559,16 @@ func (c *operatorServiceClient) ClaimWaveHosts(ctx context.Context, in *ClaimWav
 	return out, nil
 }
 
+func (c *operatorServiceClient) ExchangeWaveNotices(ctx context.Context, in *ExchangeWaveNoticesRequest, opts ...grpc.CallOption) (*ExchangeWaveNoticesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExchangeWaveNoticesResponse)
+	err := c.cc.Invoke(ctx, OperatorService_ExchangeWaveNotices_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *operatorServiceClient) AcknowledgePatch(ctx context.Context, in *AcknowledgePatchRequest, opts ...grpc.CallOption) (*AcknowledgePatchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AcknowledgePatchResponse)
@@ -736,6 +749,8 @@ type OperatorServiceServer interface {
 	ListWaveHosts(context.Context, *ListWaveHostsRequest) (*ListWaveHostsResponse, error)
 	// Gives each safe host to one caller, who patches it. A controller runs no command.
 	ClaimWaveHosts(context.Context, *ClaimWaveHostsRequest) (*ClaimWaveHostsResponse, error)
+	// Reports and returns the notices of a wave with sends_notices. It is idempotent.
+	ExchangeWaveNotices(context.Context, *ExchangeWaveNoticesRequest) (*ExchangeWaveNoticesResponse, error)
 	AcknowledgePatch(context.Context, *AcknowledgePatchRequest) (*AcknowledgePatchResponse, error)
 	ListMigrations(context.Context, *ListMigrationsRequest) (*ListMigrationsResponse, error)
 	GetMigration(context.Context, *GetMigrationRequest) (*Migration, error)
@@ -880,6 +895,9 @@ func (UnimplementedOperatorServiceServer) ListWaveHosts(context.Context, *ListWa
 }
 func (UnimplementedOperatorServiceServer) ClaimWaveHosts(context.Context, *ClaimWaveHostsRequest) (*ClaimWaveHostsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClaimWaveHosts not implemented")
+}
+func (UnimplementedOperatorServiceServer) ExchangeWaveNotices(context.Context, *ExchangeWaveNoticesRequest) (*ExchangeWaveNoticesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeWaveNotices not implemented")
 }
 func (UnimplementedOperatorServiceServer) AcknowledgePatch(context.Context, *AcknowledgePatchRequest) (*AcknowledgePatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcknowledgePatch not implemented")
@@ -1622,6 +1640,24 @@ func _OperatorService_ClaimWaveHosts_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _OperatorService_ExchangeWaveNotices_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExchangeWaveNoticesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ExchangeWaveNotices(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ExchangeWaveNotices_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ExchangeWaveNotices(ctx, req.(*ExchangeWaveNoticesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _OperatorService_AcknowledgePatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AcknowledgePatchRequest)
 	if err := dec(in); err != nil {
@@ -1996,6 +2032,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ClaimWaveHosts",
 			Handler:    _OperatorService_ClaimWaveHosts_Handler,
+		},
+		{
+			MethodName: "ExchangeWaveNotices",
+			Handler:    _OperatorService_ExchangeWaveNotices_Handler,
 		},
 		{
 			MethodName: "AcknowledgePatch",

@@ -742,8 +742,13 @@ type WavePolicy struct {
 	IoStallLimitNs int64   `protobuf:"varint,31,opt,name=io_stall_limit_ns,json=ioStallLimitNs,proto3" json:"io_stall_limit_ns,omitempty"`
 	// A fraction of the vCPUs' time (0.5).
 	ThrottleLimit *float64 `protobuf:"fixed64,120,opt,name=throttle_limit,json=throttleLimit,proto3,oneof" json:"throttle_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Each VM moves only after a caller of ExchangeWaveNotices has had its notice for notice_period_ns, and
+	// has finished it. After notice_timeout_ns (the period and 2 minutes, at most an hour) it moves anyway.
+	SendsNotices    bool  `protobuf:"varint,130,opt,name=sends_notices,json=sendsNotices,proto3" json:"sends_notices,omitempty"`
+	NoticePeriodNs  int64 `protobuf:"varint,131,opt,name=notice_period_ns,json=noticePeriodNs,proto3" json:"notice_period_ns,omitempty"`
+	NoticeTimeoutNs int64 `protobuf:"varint,132,opt,name=notice_timeout_ns,json=noticeTimeoutNs,proto3" json:"notice_timeout_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WavePolicy) Reset() {
@@ -926,6 +931,27 @@ func (x *WavePolicy) GetIoStallLimitNs() int64 {
 func (x *WavePolicy) GetThrottleLimit() float64 {
 	if x != nil && x.ThrottleLimit != nil {
 		return *x.ThrottleLimit
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetSendsNotices() bool {
+	if x != nil {
+		return x.SendsNotices
+	}
+	return false
+}
+
+func (x *WavePolicy) GetNoticePeriodNs() int64 {
+	if x != nil {
+		return x.NoticePeriodNs
+	}
+	return 0
+}
+
+func (x *WavePolicy) GetNoticeTimeoutNs() int64 {
+	if x != nil {
+		return x.NoticeTimeoutNs
 	}
 	return 0
 }
@@ -2259,6 +2285,199 @@ func (*AcknowledgePatchResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_wave_proto_rawDescGZIP(), []int{21}
 }
 
+// WaveNotice announces the move of a VM. After a failover or a pause of the wave, the same move can get another.
+type WaveNotice struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	VmName string                 `protobuf:"bytes,2,opt,name=vm_name,json=vmName,proto3" json:"vm_name,omitempty"`
+	// The host that the VM leaves.
+	Host          string            `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	Group         string            `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaveNotice) Reset() {
+	*x = WaveNotice{}
+	mi := &file_api_v1_wave_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaveNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaveNotice) ProtoMessage() {}
+
+func (x *WaveNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_wave_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaveNotice.ProtoReflect.Descriptor instead.
+func (*WaveNotice) Descriptor() ([]byte, []int) {
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *WaveNotice) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WaveNotice) GetVmName() string {
+	if x != nil {
+		return x.VmName
+	}
+	return ""
+}
+
+func (x *WaveNotice) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *WaveNotice) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *WaveNotice) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+// A notice's period starts when it is first in running_ids or finished_ids. Unknown ids are ignored.
+type ExchangeWaveNoticesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The wave's id.
+	Id            uint64   `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	RunningIds    []uint64 `protobuf:"fixed64,2,rep,packed,name=running_ids,json=runningIds,proto3" json:"running_ids,omitempty"`
+	FinishedIds   []uint64 `protobuf:"fixed64,3,rep,packed,name=finished_ids,json=finishedIds,proto3" json:"finished_ids,omitempty"`
+	MaxCount      uint32   `protobuf:"varint,4,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeWaveNoticesRequest) Reset() {
+	*x = ExchangeWaveNoticesRequest{}
+	mi := &file_api_v1_wave_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeWaveNoticesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeWaveNoticesRequest) ProtoMessage() {}
+
+func (x *ExchangeWaveNoticesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_wave_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeWaveNoticesRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeWaveNoticesRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ExchangeWaveNoticesRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ExchangeWaveNoticesRequest) GetRunningIds() []uint64 {
+	if x != nil {
+		return x.RunningIds
+	}
+	return nil
+}
+
+func (x *ExchangeWaveNoticesRequest) GetFinishedIds() []uint64 {
+	if x != nil {
+		return x.FinishedIds
+	}
+	return nil
+}
+
+func (x *ExchangeWaveNoticesRequest) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
+type ExchangeWaveNoticesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most max_count that are neither finished nor in running_ids.
+	Notices       []*WaveNotice `protobuf:"bytes,1,rep,name=notices,proto3" json:"notices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeWaveNoticesResponse) Reset() {
+	*x = ExchangeWaveNoticesResponse{}
+	mi := &file_api_v1_wave_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeWaveNoticesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeWaveNoticesResponse) ProtoMessage() {}
+
+func (x *ExchangeWaveNoticesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_wave_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeWaveNoticesResponse.ProtoReflect.Descriptor instead.
+func (*ExchangeWaveNoticesResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_wave_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ExchangeWaveNoticesResponse) GetNotices() []*WaveNotice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
 var File_api_v1_wave_proto protoreflect.FileDescriptor
 
 const file_api_v1_wave_proto_rawDesc = "" +
@@ -2304,7 +2523,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x0fGetDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\x85\b\n" +
+	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\x83\t\n" +
 	"\n" +
 	"WavePolicy\x126\n" +
 	"\aoptions\x18\x01 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12\x1b\n" +
@@ -2329,7 +2548,10 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x16first_stage_host_count\x18\x13 \x01(\rR\x13firstStageHostCount\x12+\n" +
 	"\x0fio_stall_budget\x18\x1e \x01(\rH\x02R\rioStallBudget\x88\x01\x01\x12)\n" +
 	"\x11io_stall_limit_ns\x18\x1f \x01(\x03R\x0eioStallLimitNs\x12*\n" +
-	"\x0ethrottle_limit\x18x \x01(\x01H\x03R\rthrottleLimit\x88\x01\x01B\x11\n" +
+	"\x0ethrottle_limit\x18x \x01(\x01H\x03R\rthrottleLimit\x88\x01\x01\x12$\n" +
+	"\rsends_notices\x18\x82\x01 \x01(\bR\fsendsNotices\x12)\n" +
+	"\x10notice_period_ns\x18\x83\x01 \x01(\x03R\x0enoticePeriodNs\x12+\n" +
+	"\x11notice_timeout_ns\x18\x84\x01 \x01(\x03R\x0fnoticeTimeoutNsB\x11\n" +
 	"\x0f_failure_budgetB\x0f\n" +
 	"\r_pause_budgetB\x12\n" +
 	"\x10_io_stall_budgetB\x11\n" +
@@ -2449,7 +2671,25 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
 	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\x125\n" +
 	"\x17may_have_ordered_reboot\x18\x06 \x01(\bR\x14mayHaveOrderedReboot\"\x1a\n" +
-	"\x18AcknowledgePatchResponse*\x9e\x01\n" +
+	"\x18AcknowledgePatchResponse\"\xd8\x01\n" +
+	"\n" +
+	"WaveNotice\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
+	"\avm_name\x18\x02 \x01(\tR\x06vmName\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\x12<\n" +
+	"\x06labels\x18\x05 \x03(\v2$.drainless.v1.WaveNotice.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x01\n" +
+	"\x1aExchangeWaveNoticesRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
+	"\vrunning_ids\x18\x02 \x03(\x06R\n" +
+	"runningIds\x12!\n" +
+	"\ffinished_ids\x18\x03 \x03(\x06R\vfinishedIds\x12\x1b\n" +
+	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"Q\n" +
+	"\x1bExchangeWaveNoticesResponse\x122\n" +
+	"\anotices\x18\x01 \x03(\v2\x18.drainless.v1.WaveNoticeR\anotices*\x9e\x01\n" +
 	"\tWaveState\x12\x1a\n" +
 	"\x16WAVE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12WAVE_STATE_RUNNING\x10\x01\x12\x15\n" +
@@ -2494,45 +2734,49 @@ func file_api_v1_wave_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_wave_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_v1_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_v1_wave_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_v1_wave_proto_goTypes = []any{
-	(WaveState)(0),                   // 0: drainless.v1.WaveState
-	(WaveAction)(0),                  // 1: drainless.v1.WaveAction
-	(WaveHostPhase)(0),               // 2: drainless.v1.WaveHostPhase
-	(WaveHostProof)(0),               // 3: drainless.v1.WaveHostProof
-	(*DrainHostsRequest)(nil),        // 4: drainless.v1.DrainHostsRequest
-	(*Drain)(nil),                    // 5: drainless.v1.Drain
-	(*DrainBlocker)(nil),             // 6: drainless.v1.DrainBlocker
-	(*GetDrainRequest)(nil),          // 7: drainless.v1.GetDrainRequest
-	(*WavePolicy)(nil),               // 8: drainless.v1.WavePolicy
-	(*StartWaveRequest)(nil),         // 9: drainless.v1.StartWaveRequest
-	(*PlanWaveRequest)(nil),          // 10: drainless.v1.PlanWaveRequest
-	(*WavePlan)(nil),                 // 11: drainless.v1.WavePlan
-	(*Wave)(nil),                     // 12: drainless.v1.Wave
-	(*WaveStage)(nil),                // 13: drainless.v1.WaveStage
-	(*LostVm)(nil),                   // 14: drainless.v1.LostVm
-	(*GetWaveRequest)(nil),           // 15: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),         // 16: drainless.v1.ListWavesRequest
-	(*ListWavesResponse)(nil),        // 17: drainless.v1.ListWavesResponse
-	(*ControlWaveRequest)(nil),       // 18: drainless.v1.ControlWaveRequest
-	(*WaveHost)(nil),                 // 19: drainless.v1.WaveHost
-	(*ListWaveHostsRequest)(nil),     // 20: drainless.v1.ListWaveHostsRequest
-	(*ListWaveHostsResponse)(nil),    // 21: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsRequest)(nil),    // 22: drainless.v1.ClaimWaveHostsRequest
-	(*ClaimWaveHostsResponse)(nil),   // 23: drainless.v1.ClaimWaveHostsResponse
-	(*AcknowledgePatchRequest)(nil),  // 24: drainless.v1.AcknowledgePatchRequest
-	(*AcknowledgePatchResponse)(nil), // 25: drainless.v1.AcknowledgePatchResponse
-	nil,                              // 26: drainless.v1.StartWaveRequest.LabelsEntry
-	(*HandoffOptions)(nil),           // 27: drainless.v1.HandoffOptions
-	(*Page)(nil),                     // 28: drainless.v1.Page
+	(WaveState)(0),                      // 0: drainless.v1.WaveState
+	(WaveAction)(0),                     // 1: drainless.v1.WaveAction
+	(WaveHostPhase)(0),                  // 2: drainless.v1.WaveHostPhase
+	(WaveHostProof)(0),                  // 3: drainless.v1.WaveHostProof
+	(*DrainHostsRequest)(nil),           // 4: drainless.v1.DrainHostsRequest
+	(*Drain)(nil),                       // 5: drainless.v1.Drain
+	(*DrainBlocker)(nil),                // 6: drainless.v1.DrainBlocker
+	(*GetDrainRequest)(nil),             // 7: drainless.v1.GetDrainRequest
+	(*WavePolicy)(nil),                  // 8: drainless.v1.WavePolicy
+	(*StartWaveRequest)(nil),            // 9: drainless.v1.StartWaveRequest
+	(*PlanWaveRequest)(nil),             // 10: drainless.v1.PlanWaveRequest
+	(*WavePlan)(nil),                    // 11: drainless.v1.WavePlan
+	(*Wave)(nil),                        // 12: drainless.v1.Wave
+	(*WaveStage)(nil),                   // 13: drainless.v1.WaveStage
+	(*LostVm)(nil),                      // 14: drainless.v1.LostVm
+	(*GetWaveRequest)(nil),              // 15: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),            // 16: drainless.v1.ListWavesRequest
+	(*ListWavesResponse)(nil),           // 17: drainless.v1.ListWavesResponse
+	(*ControlWaveRequest)(nil),          // 18: drainless.v1.ControlWaveRequest
+	(*WaveHost)(nil),                    // 19: drainless.v1.WaveHost
+	(*ListWaveHostsRequest)(nil),        // 20: drainless.v1.ListWaveHostsRequest
+	(*ListWaveHostsResponse)(nil),       // 21: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsRequest)(nil),       // 22: drainless.v1.ClaimWaveHostsRequest
+	(*ClaimWaveHostsResponse)(nil),      // 23: drainless.v1.ClaimWaveHostsResponse
+	(*AcknowledgePatchRequest)(nil),     // 24: drainless.v1.AcknowledgePatchRequest
+	(*AcknowledgePatchResponse)(nil),    // 25: drainless.v1.AcknowledgePatchResponse
+	(*WaveNotice)(nil),                  // 26: drainless.v1.WaveNotice
+	(*ExchangeWaveNoticesRequest)(nil),  // 27: drainless.v1.ExchangeWaveNoticesRequest
+	(*ExchangeWaveNoticesResponse)(nil), // 28: drainless.v1.ExchangeWaveNoticesResponse
+	nil,                                 // 29: drainless.v1.StartWaveRequest.LabelsEntry
+	nil,                                 // 30: drainless.v1.WaveNotice.LabelsEntry
+	(*HandoffOptions)(nil),              // 31: drainless.v1.HandoffOptions
+	(*Page)(nil),                        // 32: drainless.v1.Page
 }
 var file_api_v1_wave_proto_depIdxs = []int32{
-	27, // 0: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
-	27, // 1: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
+	31, // 0: drainless.v1.DrainHostsRequest.options:type_name -> drainless.v1.HandoffOptions
+	31, // 1: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
 	6,  // 2: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
 	14, // 3: drainless.v1.Drain.lost_vms:type_name -> drainless.v1.LostVm
-	27, // 4: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
-	26, // 5: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
+	31, // 4: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
+	29, // 5: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
 	8,  // 6: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
 	9,  // 7: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
 	8,  // 8: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
@@ -2546,14 +2790,16 @@ var file_api_v1_wave_proto_depIdxs = []int32{
 	1,  // 16: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
 	2,  // 17: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
 	3,  // 18: drainless.v1.WaveHost.proof:type_name -> drainless.v1.WaveHostProof
-	28, // 19: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
+	32, // 19: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
 	2,  // 20: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
 	19, // 21: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	30, // 22: drainless.v1.WaveNotice.labels:type_name -> drainless.v1.WaveNotice.LabelsEntry
+	26, // 23: drainless.v1.ExchangeWaveNoticesResponse.notices:type_name -> drainless.v1.WaveNotice
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_wave_proto_init() }
@@ -2570,7 +2816,7 @@ func file_api_v1_wave_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_wave_proto_rawDesc), len(file_api_v1_wave_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

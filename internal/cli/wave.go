@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,6 +66,7 @@ func newWaveStartCommand() *cobra.Command {
 	flags := bindWaveFlags(command)
 	noWait := bindNoWaitFlag(command.Flags())
 	command.MarkFlagsMutuallyExclusive("hook", "no-wait")
+	command.MarkFlagsMutuallyExclusive("notice-hook", "no-wait")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
 		request, err := flags.buildRequest(command, client)
 		if err != nil {
@@ -147,16 +149,20 @@ func newWaveResumeCommand() *cobra.Command {
 	hook := bindHookFlags(command.Flags())
 	noWait := bindNoWaitFlag(command.Flags())
 	command.MarkFlagsMutuallyExclusive("hook", "no-wait")
+	command.MarkFlagsMutuallyExclusive("notice-hook", "no-wait")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
 		if err := hook.validate(); err != nil {
 			return err
 		}
-		if hook.program != "" {
+		if hook.program != "" || hook.noticeProgram != "" {
 			wave, err := client.GetWave(command.Context(), &apiv1.GetWaveRequest{Id: request.Id})
 			if err != nil {
 				return err
 			}
-			if request.Id = wave.Id; !wave.Policy.NeedsAcknowledgement {
+			if request.Id = wave.Id; hook.noticeProgram != "" && !wave.Policy.SendsNotices {
+				return fmt.Errorf("wave %s was started without --notice-hook, so it sends no notices", formatID(wave.Id))
+			}
+			if hook.program != "" && !wave.Policy.NeedsAcknowledgement {
 				return fmt.Errorf("wave %s was started without --hook or --acknowledge, so it cannot run a hook", formatID(wave.Id))
 			}
 		}
@@ -200,6 +206,12 @@ func followWave(command *cobra.Command, client *apiclient.Client, wave *apiv1.Wa
 	if err != nil {
 		return err
 	}
+	var notices sync.WaitGroup
+	defer notices.Wait()
+	defer cancel(nil)
+	if started := wave; hook.noticeProgram != "" {
+		notices.Go(func() { cancel(runNoticeHooks(ctx, command, client, started, hook.noticeProgram)) })
+	}
 	var printer progressPrinter
 	for err == nil && (wave.State == apiv1.WaveState_WAVE_STATE_RUNNING || wave.State == apiv1.WaveState_WAVE_STATE_PAUSED) {
 		printer.printNewLines(command, describeWave(wave), wave.Drain.Blockers)
@@ -207,6 +219,9 @@ func followWave(command *cobra.Command, client *apiclient.Client, wave *apiv1.Wa
 			time.Sleep(ProgressInterval)
 		}
 		wave, err = callThroughOutage(ctx, command, client.GetWave, &apiv1.GetWaveRequest{Id: request.Id, TimeoutNs: int64(ProgressInterval)})
+	}
+	if err != nil && command.Context().Err() == nil {
+		err = cmp.Or(context.Cause(ctx), err)
 	}
 	if err = cmp.Or(stopHooks(), err); err != nil {
 		return err

@@ -44,6 +44,8 @@ func bindWaveFlags(command *cobra.Command) *waveFlags {
 	flags.Var(percentValue{&policy.ThrottleLimit}, "throttle-limit", "largest share of time for which pre-copy may stop a guest without counting against --pause-budget (default 50%)")
 	flags.Uint32Var(&f.ioStallBudget, "io-stall-budget", 0, "halt when more attempts than this stalled a disk or delayed a request beyond --io-stall-limit (default: no limit)")
 	flags.Var((*DurationValue)(&policy.IoStallLimitNs), "io-stall-limit", "longest I/O stall or disk request that does not count against --io-stall-budget (default 200ms)")
+	flags.Var((*DurationValue)(&policy.NoticePeriodNs), "notice-period", "least time from the start of a VM's --notice-hook to its move")
+	flags.Var((*DurationValue)(&policy.NoticeTimeoutNs), "notice-timeout", "time after which a VM moves although its --notice-hook still runs (default: --notice-period and 2m)")
 	flags.BoolVar(&policy.SkipsReboot, "no-reboot", false, "return a host to service without waiting for it to reboot")
 	flags.BoolVar(&policy.NeedsAcknowledgement, "acknowledge", false, "wait for 'wave acknowledge' of each host; --hook implies it")
 	flags.Var((*DurationValue)(&policy.StallTimeoutNs), "stall-timeout", "fail a host on which no VM can move for this long (default 5m)")
@@ -61,6 +63,9 @@ func (f *waveFlags) buildRequest(command *cobra.Command, client *apiclient.Clien
 	}
 	policy := &f.policy
 	policy.Options, policy.NeedsAcknowledgement = f.getOptions(), policy.NeedsAcknowledgement || f.hook.program != ""
+	if policy.SendsNotices = f.hook.noticeProgram != ""; !policy.SendsNotices && (policy.NoticePeriodNs != 0 || policy.NoticeTimeoutNs != 0) {
+		return nil, FormatUsageError("--notice-period and --notice-timeout need --notice-hook")
+	}
 	if command.Flags().Changed("failure-budget") {
 		policy.FailureBudget = &f.failureBudget
 	}

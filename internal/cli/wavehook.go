@@ -16,8 +16,10 @@ import (
 // hookFlags describe the program that patches a host. It runs on this machine, under
 // the operator's account; the controllers never learn of it.
 type hookFlags struct {
-	program     string
-	concurrency uint32
+	program string
+	// noticeProgram runs before each VM moves.
+	noticeProgram string
+	concurrency   uint32
 	// awaitsReboot is false unless the hook is known to leave no reboot ordered.
 	awaitsReboot bool
 }
@@ -25,6 +27,7 @@ type hookFlags struct {
 func bindHookFlags(flags *pflag.FlagSet) *hookFlags {
 	f := &hookFlags{}
 	flags.StringVar(&f.program, "hook", "", "program to run on this machine for each safe host, with the host's name as its argument")
+	flags.StringVar(&f.noticeProgram, "notice-hook", "", "program to run on this machine before each VM moves, with the VM's name as its argument")
 	flags.Uint32Var(&f.concurrency, "hook-concurrency", 0, "hooks that run at once (default: the wave's --concurrency, at least 64)")
 	flags.BoolVar(&f.awaitsReboot, "hook-awaits-reboot", false, "the hook waits for any reboot that it orders, so a reboot during the hook counts")
 	flags.Bool("hook-reboots-late", false, "no effect, since this is the default")
@@ -33,11 +36,10 @@ func bindHookFlags(flags *pflag.FlagSet) *hookFlags {
 }
 
 func (f *hookFlags) validate() error {
-	if f.program == "" {
-		return nil
-	}
-	if _, err := exec.LookPath(f.program); err != nil {
-		return FormatUsageError("--hook must be one executable, without arguments: %w", err)
+	for _, flag := range [][2]string{{"hook", f.program}, {"notice-hook", f.noticeProgram}} {
+		if _, err := exec.LookPath(flag[1]); flag[1] != "" && err != nil {
+			return FormatUsageError("--%s must be one executable, without arguments: %w", flag[0], err)
+		}
 	}
 	return nil
 }

@@ -34,14 +34,15 @@ if it cannot run a VM that it could before. That earlier report is not stored. A
 | Run each batch only after the last has ended | Exact, but every mixed pool waits for its slowest reboot. Not built. |
 | Simulate the rest of the wave at each admission | Quadratic in the hosts. Not built. |
 | One class for each distinct report | A fleet with one CPU model for all VMs would split for nothing. Not built. |
-| Classes by the VMs that a host can run, and room for the largest host of each at every admission | 1 of the first 570 or so accepted waves failed. |
-| The same, with the smallest of 64 VMs as a canary | Chosen. [The manual](../../docs/waves.md#admission) has the count. |
+| Classes by the VMs that a host can run, and room for the largest host of each at every admission | One accepted wave failed in the first 1,700 fleets. |
+| The same, with the smallest of 64 VMs as a canary | Chosen. 1,000 of 1,000 finished, on the same seeds and later ones. |
 
 In that failure three canaries from another class filled the hosts that had just been emptied. The third was the last VM of its host, with 22 of 32 units.
 
 ## Cost
 
 - The guarantee is measured and not proven, since canaries and the packing are heuristics. Only 32 classes of a pool are checked.
+- The plan passed for 29% of the mixed fleets, against 80% of equal ones. Many have a VM that only its own host can run. How many of the rest are possible is unknown.
 - Each admission in a mixed pool packs one host for each class. This has not been timed at 40,000 hosts.
 - The search is bounded, so a plan can still reject a possible wave, and says "no plan found". The test that required otherwise was deleted:
   bin packing has no fast exact algorithm. Another now requires that no impossible wave is accepted.

@@ -50,6 +50,8 @@ func (a *AuditLog) LogCall(ctx context.Context, request any, info *grpc.UnarySer
 	case *apiv1.ClaimWaveHostsRequest:
 		claimed, _ := response.(*apiv1.ClaimWaveHostsResponse)
 		isPoll = len(claimed.GetNames()) == 0
+	case *apiv1.ExchangeWaveNoticesRequest:
+		isPoll = len(request.FinishedIds) == 0
 	case *apiv1.RenewDiskGrantRequest, *apiv1.ExportRecordsRequest:
 		isPoll = true
 	}

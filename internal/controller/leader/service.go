@@ -186,6 +186,10 @@ func (s *Service) ClaimWaveHosts(ctx context.Context, request *apiv1.ClaimWaveHo
 	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ClaimWaveHosts)
 }
 
+func (s *Service) ExchangeWaveNotices(ctx context.Context, request *apiv1.ExchangeWaveNoticesRequest) (*apiv1.ExchangeWaveNoticesResponse, error) {
+	return serveCall(ctx, s, request, callOptions{}, (*core.Core).ExchangeWaveNotices)
+}
+
 func (s *Service) AcknowledgePatch(ctx context.Context, request *apiv1.AcknowledgePatchRequest) (*apiv1.AcknowledgePatchResponse, error) {
 	return serveCall(ctx, s, request, callOptions{}, (*core.Core).AcknowledgePatch)
 }

@@ -17,6 +17,8 @@ const (
 	WaitForHost
 	// WaitForDisks means that a disk is not created or imported yet.
 	WaitForDisks
+	// WaitForNotice means that a wave's notice of the move has not ended.
+	WaitForNotice
 )
 
 // Wait is the result of one reconciliation. Only views read Message.

@@ -88,7 +88,7 @@ func (s *Scheduler) completePolicy(requested *apiv1.WavePolicy, hostCount int) (
 		policy.Concurrency = uint32(slotCount)
 		policy.Options.BandwidthBytesPerSecond = min(cmp.Or(policy.Options.BandwidthBytesPerSecond, share), share)
 	}
-	return policy, cmp.Or(apicall.ValidateOptions(policy.Options), s.CheckThrottleOption(policy.Options))
+	return policy, cmp.Or(s.completeNoticePolicy(policy), apicall.ValidateOptions(policy.Options), s.CheckThrottleOption(policy.Options))
 }
 
 // selectWaveHosts returns the hosts of a request in the order of their names, and its complete policy.

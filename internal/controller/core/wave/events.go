@@ -44,6 +44,7 @@ func (s *Scheduler) OnHostConnected(h *Host) {
 
 // OnVMReconciled ends each reconciliation of a VM, after updateIndexes.
 func (s *Scheduler) OnVMReconciled(v *VM) {
+	s.updateNotice(v)
 	if v.group != nil && !v.isDisrupted() && slices.Contains(v.group.disruptedVMs, v) {
 		s.releaseGroup(v.group)
 	}

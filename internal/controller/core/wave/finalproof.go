@@ -71,7 +71,7 @@ func (s *Scheduler) returnSampleVM(member *Member, vmIDs []uint64) bool {
 			continue
 		}
 		isIdle := v.GetAttempt() == nil && s.canBeCanary(v) && v.GetOwnerReport().OutgoingAttemptId == 0
-		if isIdle && s.environment.IsSchedulingEnabled() && !s.waitForFleetSlot(w) && !v.WaitForGrant() && !s.waitForGroupBudget(v, w) {
+		if isIdle && s.environment.IsSchedulingEnabled() && !s.waitForFleetSlot(w) && !v.WaitForGrant() && !s.waitForGroupBudget(v, w) && !s.waitForNotice(v, w) {
 			v.StartAttempt(h, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
 		}
 		return true

@@ -64,13 +64,13 @@ func (s *Scheduler) LeaveGroup(v *VM) {
 // isDisrupted reports whether the VM counts against its group's budget. A stopped
 // or lost VM does not, since only an operator would end that.
 func (v *VM) isDisrupted() bool {
-	return v.GetAttempt() != nil || v.GetState() == apiv1.VmState_VM_STATE_STARTING
+	return v.GetAttempt() != nil || v.notice != nil || v.GetState() == apiv1.VmState_VM_STATE_STARTING
 }
 
 // waitForGroupBudget reports whether the VM must wait for its peers, and then queues it again later.
 func (s *Scheduler) waitForGroupBudget(v *VM, w *Wave) bool {
 	g := v.group
-	if g == nil {
+	if g == nil || v.notice != nil {
 		return false
 	}
 	disrupted := slices.DeleteFunc(slices.Clone(g.vms), func(peer *VM) bool { return !peer.isDisrupted() })
@@ -94,7 +94,7 @@ func (v *VM) isAboutToMove() bool {
 		return v.GetAttempt().slot != slotNone || v.GetAttempt().wave == nil && v.GetAttempt().State == migrationInProgress && v.GetAttempt().source.IsConnected()
 	}
 	if v.isLimited && v.group != nil && slices.Contains(v.group.limitedVMs, v) {
-		return slices.ContainsFunc(v.group.disruptedVMs, func(peer *VM) bool { return peer.GetAttempt() != nil && peer.isAboutToMove() })
+		return slices.ContainsFunc(v.group.disruptedVMs, func(peer *VM) bool { return (peer.GetAttempt() != nil || peer.notice != nil) && peer.isAboutToMove() })
 	}
 	return v.isLimited || v.waveEntry.wave != nil
 }

@@ -215,7 +215,7 @@ func (s *Scheduler) startWaveAttempt(v *VM, source *Host, w *Wave) {
 		s.ParkUnplacedVM(v, err.Error())
 		return
 	}
-	if s.waitForDestinationSlot(v, w, destination) {
+	if s.waitForNotice(v, w) || s.waitForDestinationSlot(v, w, destination) {
 		return
 	}
 	source.updateSource(func() { source.startedCount++ })

@@ -104,7 +104,7 @@ func (s *Scheduler) listPlanBlockers(h *Host, maxPause time.Duration) (blockers 
 		if v.GetShownHost() == h && (v.GetState() != apiv1.VmState_VM_STATE_RUNNING || !h.IsConnected()) {
 			reason := v.Explain()
 			addBlocker(v.Spec.Name, reason)
-		} else if err := v.Spec.CheckDevicePause(maxPause); err != nil && v.GetShownHost() == h {
+		} else if err := v.Spec.CheckDevicePause(cmp.Or(time.Duration(v.MaxPauseNs), maxPause)); err != nil && v.GetShownHost() == h {
 			addBlocker(v.Spec.Name, err.Error())
 		}
 	}

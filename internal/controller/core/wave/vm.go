@@ -25,13 +25,15 @@ type VM struct {
 	placement placement.VM
 	waveEntry waveEntry
 	refusals  []refusal
+	// notice is nil unless a wave has announced its move.
+	notice *notice
 	// group is nil if the spec names none.
 	group *antiAffinityGroup
 	// recoveryTime is when HasGuestCrashed ends unless the owner reports a crash again, or zero.
 	recoveryTime time.Time
 	// isUnplaced is set while it is in unplacedVMs.
 	isUnplaced bool
-	// isLimited is set while only a cap or its group's budget keeps it from moving.
+	// isLimited is set while only a cap, a notice or its group's budget keeps it from moving.
 	isLimited bool
 	// isStallHandled is set from the first reconciliation of a stall until its end.
 	isStallHandled bool

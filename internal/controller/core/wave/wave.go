@@ -57,6 +57,8 @@ type Wave struct {
 	barrierDeadline time.Time
 	// attemptOptions is Options with the barrier flag.
 	attemptOptions *apiv1.HandoffOptions
+	// openNotices has those that no runner has finished, by id.
+	openNotices btree.Map[uint64, *notice]
 	// patch is nil for a plain drain, whose hosts all drain at once and leave when they are safe.
 	patch *patchState
 }
