@@ -55,7 +55,7 @@ func (c *Core) buildHostView(h *host) *apiv1.Host {
 		NetworkStatuses: c.networks.ListStatuses(h.Name),
 		MemoryBytes:     h.MemoryBytes, CpuCount: h.CpuCount, MaintenanceReason: h.DescribeMaintenance(),
 		DrainId: h.WaveId, Controller: h.controller,
-		MachineId: h.Origin.GetMachineId(), Refusal: c.refusals[h.Name], KernelVersion: h.KernelVersion, AgentVersion: h.AgentVersion,
+		MachineId: h.Origin.GetMachineId(), Refusal: c.Features.GetRefusal(h.Name), KernelVersion: h.KernelVersion, AgentVersion: h.AgentVersion,
 	}
 	blocker := h.FindBlocker()
 	view.IsSafeToReboot, view.UnsafeReason = blocker == machine.None, h.DescribeBlocker(blocker)

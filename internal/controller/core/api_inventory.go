@@ -17,7 +17,7 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 		return query, err
 	}
 	_, err = c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
-		_, isRefused := c.processRefusals[pki.Identity{Name: h.Name, Role: pki.RoleHost}]
+		isRefused := c.Features.HasRefusedProcess(pki.Identity{Name: h.Name, Role: pki.RoleHost})
 		if err := h.ConfirmDown(isRefused); err != nil {
 			return 0, err
 		}
@@ -40,7 +40,7 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 		if err != nil {
 			return 0, err
 		}
-		if err := cmp.Or(h.CheckRemoval(), c.checkFeature(feature.Records4, "`host remove`")); err != nil {
+		if err := cmp.Or(h.CheckRemoval(), c.Features.CheckEnabled(feature.Records4, "`host remove`")); err != nil {
 			return 0, err
 		}
 		h.Remove()

@@ -19,6 +19,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"drainless/internal/controller/core/features"
+
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
@@ -32,7 +34,6 @@ import (
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
-	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -100,7 +101,8 @@ type Config struct {
 
 // Core is the state of one leader's term. It is not safe for concurrent use.
 type Core struct {
-	// Controllers and Machines take the inputs that concern only them.
+	// These take the inputs that concern only them.
+	Features    *features.Gate
 	Controllers *controllers.Set
 	Machines    *machine.Registry
 
@@ -116,10 +118,7 @@ type Core struct {
 	// Service has the calls of the operator API that concern cordons, drains and waves.
 	wave.Service
 	scheduler *wave.Scheduler
-	featureState
 	restoreState
-	// processRefusals has the nodes of which a second process has been refused lately.
-	processRefusals map[pki.Identity]processRefusal
 
 	hosts map[string]*host
 	// hostsByName lacks the removed hosts.
@@ -151,7 +150,7 @@ type counts struct {
 // Settle reconciles everything that the inputs since the last call have changed.
 func (c *Core) Settle() {
 	c.updateWarmup()
-	c.enableSupportedFeatures()
+	c.Features.EnableSupported()
 	for {
 		c.writes.Flush()
 		if !c.Machines.ReconcileNext() && !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.grants.ReconcileNext() &&

@@ -19,7 +19,9 @@ func newGrantManager(c *Core) *grants.Manager {
 
 func (e grantsEnvironment) HasSynced() bool { return e.c.isWarm }
 
-func (e grantsEnvironment) AreRecordsWitnessed() bool { return e.c.isFeatureEnabled(feature.Records4) }
+func (e grantsEnvironment) AreRecordsWitnessed() bool {
+	return e.c.Features.IsEnabled(feature.Records4)
+}
 
 func (e grantsEnvironment) AreAllVMsKnown() bool {
 	return e.c.counts.connectedHosts+e.c.Machines.GetCounts().ConfirmedDown >= len(e.c.hosts) && len(e.c.unknownVMs) == 0

@@ -15,6 +15,7 @@ import (
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
 )
 
 type host struct {
@@ -171,4 +172,10 @@ func (c *Core) describeVM(vmID uint64) string {
 		description += fmt.Sprintf(", whose record on the host is damaged; `vm stop %s --force` ends it", text.FormatID(vmID))
 	}
 	return description
+}
+
+// RecordHostCertificate follows ConnectHost.
+func (c *Core) RecordHostCertificate(name string, certificate pki.CertificateID) {
+	c.hosts[name].RecordCertificate(certificate)
+	c.writes.Flush()
 }

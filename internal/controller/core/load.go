@@ -6,11 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"drainless/internal/controller/core/features"
+
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/pki"
 )
 
 // maxTombstoneCount is the number of the latest deletions that are remembered.
@@ -24,22 +25,24 @@ var ErrInconsistent = errors.New("the records in etcd contradict each other")
 func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	vmRecords, diskRecords := record.Select[*record.Vm](records), record.Select[*record.Disk](records)
 	c := &Core{
-		config:          config,
-		clock:           timers.NewClock(now),
-		writes:          writes.NewGroup(config.Sink),
-		storageState:    newStorageState(len(diskRecords)),
-		featureState:    newFeatureState(records),
-		restoreState:    restoreState{unknownVMsByDisk: map[uint64][]uint64{}},
-		processRefusals: map[pki.Identity]processRefusal{},
-		hosts:           map[string]*host{},
-		vms:             make(map[uint64]*vm, len(vmRecords)),
-		unknownVMs:      map[uint64]*vm{},
+		config:       config,
+		clock:        timers.NewClock(now),
+		writes:       writes.NewGroup(config.Sink),
+		storageState: newStorageState(len(diskRecords)),
+		restoreState: restoreState{unknownVMsByDisk: map[uint64][]uint64{}},
+		hosts:        map[string]*host{},
+		vms:          make(map[uint64]*vm, len(vmRecords)),
+		unknownVMs:   map[uint64]*vm{},
 		// A reply to a command of an earlier term must match no call of this one.
 		lastCommandID: config.Random.Uint64() >> 1,
 	}
 	c.writes.BeforeFlush = c.saveCounterparts
 	c.requests = apicall.LoadRequests(c.writes, c.clock, record.Select[*record.Request](records))
 	c.tombstones = writes.LoadBoundedSet(c.writes, record.Select[*record.Tombstone](records), maxTombstoneCount)
+	c.Features = features.Load(features.Config{
+		Environment: featuresEnvironment{c}, Writes: c.writes, Clock: c.clock, Logger: config.Logger,
+		Features: config.Features, ControllerDeadAfter: max(config.StoreDeadAfter, warmupTimeout),
+	}, record.Select[*record.Feature](records))
 	c.loadStores(records)
 	c.loadMachines(records)
 	c.grants = newGrantManager(c)
@@ -92,6 +95,7 @@ func (c *Core) Start(now time.Time) {
 	c.watchReachability(c.hostsByName.Values()...)
 	c.grants.Start()
 	c.Machines.Start()
+	c.Features.Start()
 	for _, a := range c.residentAttempts.Values() {
 		c.scheduler.WatchDiskImpact(&a.schedule)
 	}

@@ -11,10 +11,12 @@ import (
 // machineEnvironment implements machine.Environment.
 type machineEnvironment struct{ c *Core }
 
-func (e machineEnvironment) IsWarm() bool                            { return e.c.isWarm }
-func (e machineEnvironment) IsFeatureEnabled(f feature.Feature) bool { return e.c.isFeatureEnabled(f) }
-func (e machineEnvironment) HasOpenPatchWave() bool                  { return e.c.scheduler.HasOpenPatchWave() }
-func (e machineEnvironment) DescribeVM(vmID uint64) string           { return e.c.describeVM(vmID) }
+func (e machineEnvironment) IsWarm() bool { return e.c.isWarm }
+func (e machineEnvironment) IsFeatureEnabled(f feature.Feature) bool {
+	return e.c.Features.IsEnabled(f)
+}
+func (e machineEnvironment) HasOpenPatchWave() bool        { return e.c.scheduler.HasOpenPatchWave() }
+func (e machineEnvironment) DescribeVM(vmID uint64) string { return e.c.describeVM(vmID) }
 
 func (e machineEnvironment) AttachHost(attached *machine.Host) machine.Workload {
 	h := &host{Host: attached}

@@ -51,7 +51,7 @@ func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 
 		OpenMigrationCount: uint32(c.openAttempts.Len()),
 	}
-	c.describeFeatures(result)
+	c.Features.DescribeStatus(result)
 	for _, known := range c.Controllers.List() {
 		result.Controllers = append(result.Controllers, &apiv1.ControllerStatus{Name: known.Name, Address: known.Address})
 	}

@@ -273,7 +273,7 @@ func TestConfirmationOnlyAdmitsARefusedProcessThatRunsGuests(t *testing.T) {
 	}
 	_, err := c.Term.Core.Machines.AdmitHost("host-0", hello)
 	require.ErrorContains(t, err, "host confirm-down host-0")
-	c.Term.Core.RecordRefusal(pki.Identity{Name: "host-0", Role: pki.RoleHost}, err.Error())
+	c.Term.Core.Features.RecordRefusal(pki.Identity{Name: "host-0", Role: pki.RoleHost}, err.Error())
 	c.ConfirmDown(c.Hosts[0])
 	c.DrainHosts(1, "host-0")
 	c.Sleep(time.Minute)

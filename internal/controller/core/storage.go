@@ -53,7 +53,9 @@ func (e storageEnvironment) GetTime() time.Time               { return e.c.clock
 func (e storageEnvironment) EndWrite()                        { e.c.writes.Flush() }
 func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
 
-func (e storageEnvironment) IsFeatureEnabled(f feature.Feature) bool { return e.c.isFeatureEnabled(f) }
+func (e storageEnvironment) IsFeatureEnabled(f feature.Feature) bool {
+	return e.c.Features.IsEnabled(f)
+}
 
 func (e storageEnvironment) Schedule(deadline time.Time, callback func()) {
 	e.c.clock.Schedule(deadline, callback)
@@ -89,5 +91,5 @@ func (e storageEnvironment) IsStoreDown(name string) bool  { return e.c.Machines
 func (e storageEnvironment) NotifyStore(s *segments.Store) { e.c.Machines.UpdateStore(s) }
 
 func (e storageEnvironment) RecordRefusal(name, cause string) {
-	e.c.RecordRefusal(pki.Identity{Name: name, Role: pki.RoleStore}, cause)
+	e.c.Features.RecordRefusal(pki.Identity{Name: name, Role: pki.RoleStore}, cause)
 }

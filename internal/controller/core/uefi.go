@@ -25,7 +25,7 @@ func (d *disk) isListed(namePrefix string) bool {
 }
 
 func (c *Core) lacksVariablesDisk(spec *apiv1.VmSpec) bool {
-	return spec.GetQemu().HasUEFI() && spec.UefiVariablesDisk == nil && c.isFeatureEnabled(feature.UEFIVariablesDisk)
+	return spec.GetQemu().HasUEFI() && spec.UefiVariablesDisk == nil && c.Features.IsEnabled(feature.UEFIVariablesDisk)
 }
 
 // checkVariablesDiskFits refuses a new VM that could not get its disk.

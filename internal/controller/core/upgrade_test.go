@@ -54,7 +54,7 @@ func TestNodeBeforeThePreviousReleaseIsRefused(t *testing.T) {
 	features1396873 := []string{"controller-records-3", "uefi", "console-input", "nics", "joint-configurations", "health-check"}
 	for _, role := range []pki.Role{pki.RoleHost, pki.RoleStore, pki.RoleController} {
 		for _, features := range [][]string{nil, features1396873} {
-			err := c.Term.Core.AdmitFeatures(pki.Identity{Name: "old", Role: role}, features)
+			err := c.Term.Core.Features.AdmitNode(pki.Identity{Name: "old", Role: role}, features)
 			require.ErrorContains(t, err, "upgrade every node to e5a5bb6 first")
 			require.Equal(t, []string{err.Error()}, c.Term.Core.GetClusterStatus().Refusals)
 		}

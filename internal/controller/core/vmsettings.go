@@ -24,7 +24,7 @@ func (c *Core) checkVMSettings(labels map[string]string, maxPauseNs int64) error
 	case maxPauseNs < 0:
 		return apicall.NewInvalidError("max_pause_ns is %d, expected zero or more", maxPauseNs)
 	case len(labels) > 0 || maxPauseNs > 0:
-		return c.checkFeature(feature.Records4, "a VM's label or maximum pause")
+		return c.Features.CheckEnabled(feature.Records4, "a VM's label or maximum pause")
 	}
 	return nil
 }

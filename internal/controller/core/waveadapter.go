@@ -23,9 +23,11 @@ func (e waveEnvironment) MayHaveDeferredHellos() bool { return e.core.storage.Ma
 func (e waveEnvironment) AreAllHostsConnected() bool {
 	return e.core.counts.connectedHosts == e.core.hostsByName.Len()
 }
-func (e waveEnvironment) GetHost(name string) *wave.Host          { return e.core.hosts[name].getSchedule() }
-func (e waveEnvironment) CountHosts() int                         { return len(e.core.hosts) }
-func (e waveEnvironment) IsFeatureEnabled(f feature.Feature) bool { return e.core.isFeatureEnabled(f) }
+func (e waveEnvironment) GetHost(name string) *wave.Host { return e.core.hosts[name].getSchedule() }
+func (e waveEnvironment) CountHosts() int                { return len(e.core.hosts) }
+func (e waveEnvironment) IsFeatureEnabled(f feature.Feature) bool {
+	return e.core.Features.IsEnabled(f)
+}
 func (e waveEnvironment) RequestCancellation(a *wave.Attempt) {
 	e.core.requestCancellation(e.core.attempts[a.Id])
 }
@@ -95,7 +97,7 @@ func (e waveEnvironment) NewCommandID() uint64 {
 }
 
 func (e waveEnvironment) CheckFeature(required feature.Feature, subject string) error {
-	return e.core.checkFeature(required, subject)
+	return e.core.Features.CheckEnabled(required, subject)
 }
 
 func unwrapHost(h *wave.Host) *host { return h.Node.(waveNode).host }

@@ -6,6 +6,6 @@ import "drainless/internal/rpc/feature"
 // No node can witness while a controller of release e5a5bb6 might take over, which would answer without one.
 func (c *Core) CanStoreWitness(name string, incarnation uint64) bool {
 	s, _ := c.storage.GetStores().Get(name)
-	return c.isFeatureEnabled(feature.Records4) && s != nil && s.Position.GetIncarnation() == incarnation &&
+	return c.Features.IsEnabled(feature.Records4) && s != nil && s.Position.GetIncarnation() == incarnation &&
 		!s.IsRemoved && s.MaintenanceEndUnixNs <= c.clock.Now().UnixNano() && !c.Machines.IsStoreDown(s.Name)
 }

@@ -38,7 +38,7 @@ func checkSameProcess(identity pki.Identity, connected, newcomer process) error 
 // registerLink applies the first batch of a link. Its error is a gRPC status.
 func (l *Leader) registerLink(link *gatewayLink, batch *relay.Batch) error {
 	identity := pki.Identity{Name: link.controller, Role: pki.RoleController}
-	if err := l.core.AdmitFeatures(identity, batch.Features); err != nil {
+	if err := l.core.Features.AdmitNode(identity, batch.Features); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	link.process = process{address: batch.Address, origin: batch.Origin}
@@ -47,7 +47,7 @@ func (l *Leader) registerLink(link *gatewayLink, batch *relay.Batch) error {
 			continue
 		}
 		if err := checkSameProcess(identity, other.process, link.process); err != nil {
-			l.core.RecordRefusal(identity, err.Error())
+			l.core.Features.RecordRefusal(identity, err.Error())
 			return status.Error(codes.FailedPrecondition, err.Error())
 		}
 	}
@@ -128,7 +128,7 @@ func (l *Leader) admitNode(candidate *node, features []string) bool {
 			return false
 		}
 	}
-	err := l.core.AdmitFeatures(candidate.Identity, features)
+	err := l.core.Features.AdmitNode(candidate.Identity, features)
 	if err != nil {
 		candidate.link.send(&relay.Envelope{Session: candidate.gatewaySession, Refusal: err.Error()})
 	}
@@ -136,7 +136,7 @@ func (l *Leader) admitNode(candidate *node, features []string) bool {
 }
 
 func (l *Leader) refuseProcess(candidate *node, cause error) {
-	l.core.RecordRefusal(candidate.Identity, cause.Error())
+	l.core.Features.RecordRefusal(candidate.Identity, cause.Error())
 	candidate.link.send(&relay.Envelope{Session: candidate.gatewaySession, Refusal: cause.Error()})
 }
 

@@ -138,7 +138,7 @@ func (l *Leader) applyPositionReport(link *gatewayLink, envelope *relay.Envelope
 	case err == nil && report.IsStore:
 		link.reports[envelope.Session], l.reportedStreams[l.lastReportedStream] = l.lastReportedStream, reportedStream{link, envelope.Session}
 	case err != nil && l.isLoaded():
-		l.core.RecordRefusal(node, err.Error()+"; "+witness.Remedy)
+		l.core.Features.RecordRefusal(node, err.Error()+"; "+witness.Remedy)
 	}
 }
 

@@ -1,6 +1,6 @@
 //go:build testhooks
 
-package core_test
+package features_test
 
 import (
 	"log/slog"
@@ -56,8 +56,8 @@ func TestOnlyLiveNodesBlockAFeature(t *testing.T) {
 			requireState(deadAfter+time.Second, test.isEnabledLater)
 
 			host := pki.Identity{Name: "other", Role: pki.RoleHost}
-			require.NoError(t, leader.AdmitFeatures(host, supported))
-			require.Equal(t, test.isEnabledLater && len(test.roles) == len(everyRole), leader.AdmitFeatures(host, supported[1:]) != nil)
+			require.NoError(t, leader.Features.AdmitNode(host, supported))
+			require.Equal(t, test.isEnabledLater && len(test.roles) == len(everyRole), leader.Features.AdmitNode(host, supported[1:]) != nil)
 		})
 	}
 }

@@ -1,0 +1,170 @@
+// Package features lets releases run side by side. It owns the records of the features, enables each one
+// once every live node supports it, and refuses the nodes that lack an enabled one.
+package features
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/controllers"
+	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/writes"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/pki"
+)
+
+// maxListedNodeCount bounds each list of nodes in the cluster's status.
+const maxListedNodeCount = 10
+
+// Environment is what a Gate needs of the rest of the core.
+type Environment interface {
+	// GetHost returns nil for an unknown name. ListHostNames omits the removed hosts.
+	GetHost(name string) *record.Host
+	ListHostNames() []string
+	GetStorage() *segments.Manager
+	GetControllers() *controllers.Set
+	// BeforeEnable writes what no leader derives again once f is enabled.
+	BeforeEnable(f feature.Feature)
+}
+
+// Config is the environment and the settings of a Gate.
+type Config struct {
+	Environment
+	Writes *writes.Group
+	Clock  *timers.Clock
+	Logger *slog.Logger
+	// Features are those to enable once the nodes support them.
+	Features []feature.Feature
+	// ControllerDeadAfter is how long a disconnected controller blocks a feature.
+	ControllerDeadAfter time.Duration
+}
+
+// Gate is the state of one leader's term.
+type Gate struct {
+	config    Config
+	startTime time.Time
+	enabled   map[string]bool
+	// blockers has, by the name of a feature that is off, one node that lacked it.
+	// The fleet is scanned again only once that node no longer does.
+	blockers map[string]pki.Identity
+	// refusals has the cause for each node whose latest Hello was refused in this term.
+	refusals map[string]string
+	// processRefusals has the nodes of which a second process has been refused lately.
+	processRefusals map[pki.Identity]processRefusal
+}
+
+// Load returns a gate in which the features of records are enabled. It does not call config.Environment.
+func Load(config Config, records []*record.Feature) *Gate {
+	g := &Gate{
+		config: config, enabled: map[string]bool{}, blockers: map[string]pki.Identity{},
+		refusals: map[string]string{}, processRefusals: map[pki.Identity]processRefusal{},
+	}
+	for _, value := range records {
+		g.enabled[value.Name] = true
+	}
+	return g
+}
+
+// Start marks the time since which the nodes can connect.
+func (g *Gate) Start() { g.startTime = g.config.Clock.Now() }
+
+// IsEnabled never becomes false again, except by a restore of an earlier backup.
+func (g *Gate) IsEnabled(f feature.Feature) bool { return g.enabled[f.Name] }
+
+// CheckEnabled refuses action until f is enabled. An earlier controller could still take over, and would ignore its effect.
+func (g *Gate) CheckEnabled(f feature.Feature, action string) error {
+	if g.IsEnabled(f) {
+		return nil
+	}
+	return apicall.NewStateError("%s needs the feature %q; upgrade the controllers first, which `cluster status` names", action, f.Name)
+}
+
+// isBlockedBy reports whether node lacks f and is not removed, dead or confirmed down.
+func (g *Gate) isBlockedBy(f feature.Feature, node pki.Identity) bool {
+	switch node.Role {
+	case pki.RoleHost:
+		h := g.config.GetHost(node.Name)
+		return h != nil && !slices.Contains(h.Features, f.Name) && !h.IsConfirmedDown
+	case pki.RoleStore:
+		s, _ := g.config.GetStorage().GetStores().Get(node.Name)
+		// A removed node counts for as long as it serves replicas.
+		return s != nil && !slices.Contains(s.Features, f.Name) && s.IsInService()
+	default:
+		known := g.config.GetControllers().Get(node.Name)
+		return known != nil && !slices.Contains(known.Features, f.Name) &&
+			(known.IsLinked() || g.config.Clock.Now().Sub(cmp.Or(known.GetDisconnectTime(), g.startTime)) <= g.config.ControllerDeadAfter)
+	}
+}
+
+func (g *Gate) scanBlockers(f feature.Feature) iter.Seq[pki.Identity] {
+	return func(yield func(pki.Identity) bool) {
+		scan := func(role pki.Role, listNames func() []string) bool {
+			return !f.Touches(role) || !slices.ContainsFunc(listNames(), func(name string) bool {
+				node := pki.Identity{Name: name, Role: role}
+				return g.isBlockedBy(f, node) && !yield(node)
+			})
+		}
+		_ = scan(pki.RoleController, g.config.GetControllers().ListNames) && scan(pki.RoleStore, g.config.GetStorage().GetStores().Keys) && scan(pki.RoleHost, g.config.ListHostNames)
+	}
+}
+
+// EnableSupported enables each feature that no node blocks.
+func (g *Gate) EnableSupported() {
+nextFeature:
+	for _, f := range g.config.Features {
+		if g.IsEnabled(f) || g.isBlockedBy(f, g.blockers[f.Name]) {
+			continue
+		}
+		for blocker := range g.scanBlockers(f) {
+			g.blockers[f.Name] = blocker
+			continue nextFeature
+		}
+		g.config.BeforeEnable(f)
+		g.enabled[f.Name] = true
+		g.config.Writes.Create(&record.Feature{Name: f.Name})
+		g.config.Logger.Info("every live node supports a feature; enabling it", "feature", f.Name)
+	}
+}
+
+// AdmitNode returns the cause for which node must be refused, given the features that
+// it reports, or nil. It precedes every other use of its Hello.
+func (g *Gate) AdmitNode(node pki.Identity, features []string) error {
+	delete(g.refusals, node.Name)
+	err := feature.CheckVersion(node, features)
+	for _, f := range g.config.Features {
+		if err == nil && node.Role != pki.RoleController && g.IsEnabled(f) && f.Touches(node.Role) && !slices.Contains(features, f.Name) {
+			err = fmt.Errorf("%s %s lacks the feature %q, which this cluster has enabled; upgrade it", node.Role, node.Name, f.Name)
+		}
+	}
+	if err != nil {
+		g.refusals[node.Name] = err.Error()
+	}
+	return err
+}
+
+// DescribeStatus adds the features and the refusals to result.
+func (g *Gate) DescribeStatus(result *apiv1.ClusterStatus) {
+	for _, f := range g.config.Features {
+		described := &apiv1.FeatureStatus{Name: f.Name, IsEnabled: g.IsEnabled(f)}
+		result.Features = append(result.Features, described)
+		if described.IsEnabled {
+			continue
+		}
+		for blocker := range g.scanBlockers(f) {
+			if described.BlockingNodeCount++; described.BlockingNodeCount <= maxListedNodeCount {
+				described.BlockingNodes = append(described.BlockingNodes, blocker.Name)
+			}
+		}
+	}
+	causes := slices.Sorted(maps.Values(g.refusals))
+	result.RefusedNodeCount, result.Refusals = uint32(len(causes)), causes[:min(len(causes), maxListedNodeCount)]
+}
