@@ -30,7 +30,7 @@ func (c *Core) ConfirmHostDown(request *apiv1.ConfirmHostDownRequest) (query Que
 	if err != nil {
 		return query, err
 	}
-	return newImmediateQuery(func() *apiv1.Host { return c.buildHostView(h) })
+	return apicall.NewImmediateQuery(func() *apiv1.Host { return c.buildHostView(h) })
 }
 
 // RemoveHost implements the operator API.

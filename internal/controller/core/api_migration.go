@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strconv"
 	"time"
+
+	"drainless/internal/controller/core/attempts"
+	"drainless/internal/controller/core/ownership"
 
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/text"
@@ -22,8 +24,6 @@ import (
 const (
 	defaultMaxAttemptCount = 3
 	cancelledMoveReason    = "the request was cancelled"
-	// maxClockSkew is the assumed difference between two leaders' clocks. It only bounds a scan.
-	maxClockSkew = time.Minute
 )
 
 // MigrateVM implements the operator API.
@@ -60,9 +60,9 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 			// The view prefers the VM's present condition, which need not be why the request has ended.
 			failureReason = cmp.Or(v.Reason, cancelledMoveReason)
 		}
-		requestHash := record.HashRequestID(requestID)
-		archives = c.archives.Select(func(candidate *record.Archive) bool { return candidate.HasFilterHash(requestHash) })
-		return &apiv1.MigrateVmResponse{Vm: c.buildVMView(v), Attempts: c.listRequestAttempts(requestID)}, true, nil
+		response := &apiv1.MigrateVmResponse{Vm: c.buildVMView(v)}
+		response.Attempts, archives = c.attempts.ListByRequest(requestID, c.requests.Get(requestID).GetCreateUnixNs())
+		return response, true, nil
 	}
 	addArchived := func(response *apiv1.MigrateVmResponse, readArchive archive.Reader) (_ *apiv1.MigrateVmResponse, err error) {
 		scan := archive.Scan{MaxSequence: math.MaxUint64, MaxCount: math.MaxInt, Matches: func(m *apiv1.Migration) bool { return m.RequestId == requestID }}
@@ -106,52 +106,13 @@ func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 	return err
 }
 
-// listRequestAttempts scans the resident attempts back to the time of the request.
-func (c *Core) listRequestAttempts(requestID uint64) []*apiv1.Migration {
-	var views []*apiv1.Migration
-	requestUnixNs := c.requests.Get(requestID).GetCreateUnixNs()
-	c.residentAttempts.Reverse(func(_ uint64, a *attempt) bool {
-		if a.RequestId == requestID {
-			views = append(views, c.buildMigrationView(a))
-			return a.AttemptNumber > 1
-		}
-		return a.StartUnixNs > requestUnixNs-int64(maxClockSkew)
-	})
-	slices.Reverse(views)
-	return views
-}
-
-func newMissingMigrationError(id uint64) error {
-	return status.Errorf(codes.NotFound, "migration %s does not exist", text.FormatID(id))
-}
-
 func newEndedMigrationError(id uint64) error {
 	return apicall.NewStateError("migration %s has already ended", text.FormatID(id))
 }
 
-// GetMigration implements the operator API.
-func (c *Core) GetMigration(request *apiv1.GetMigrationRequest) (query Query[*apiv1.Migration], err error) {
-	if a := c.attempts[request.Id]; a != nil {
-		return NewReadyQuery(c.buildMigrationView(a)), nil
-	}
-	found := c.archives.Find(request.Id)
-	if found == nil {
-		return query, newMissingMigrationError(request.Id)
-	}
-	query = NewReadyQuery[*apiv1.Migration](nil)
-	query.AddArchived = func(_ *apiv1.Migration, readArchive archive.Reader) (*apiv1.Migration, error) {
-		migrations, err := readArchive(found)
-		if index := slices.IndexFunc(migrations, func(m *apiv1.Migration) bool { return m.Id == request.Id }); index >= 0 {
-			return migrations[index], nil
-		}
-		return nil, cmp.Or(err, newMissingMigrationError(request.Id))
-	}
-	return query, nil
-}
-
 // CancelMigration implements the operator API.
 func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Query[*apiv1.Migration], err error) {
-	a := c.attempts[request.Id]
+	a := c.attempts.Get(request.Id)
 	if a == nil {
 		if query, err = c.GetMigration(&apiv1.GetMigrationRequest{Id: request.Id}); err == nil {
 			// For an archived attempt, only the repetition of an applied request succeeds.
@@ -161,7 +122,7 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 	}
 	cancelledID, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		v, hasRetries := c.vms[a.VmId], c.hasRetries(a)
-		if isFinal(a.State) && !hasRetries {
+		if ownership.IsFinal(a.State) && !hasRetries {
 			return 0, newEndedMigrationError(a.Id)
 		}
 		if hasRetries {
@@ -175,19 +136,19 @@ func (c *Core) CancelMigration(request *apiv1.CancelMigrationRequest) (query Que
 		return a.Id, nil
 	})
 	// The outcome is that of the open retry, which may have released the VM already.
-	a = cmp.Or(c.attempts[cancelledID], a)
+	a = cmp.Or(c.attempts.Get(cancelledID), a)
 	return Query[*apiv1.Migration]{Topics: []Topic{{VMID: a.VmId}}, Poll: func() (*apiv1.Migration, bool, error) {
-		return c.buildMigrationView(a), !request.Wait || isFinal(a.State) || a.isInDoubt(), nil
+		return c.buildMigrationView(a), !request.Wait || ownership.IsFinal(a.State) || a.isInDoubt(), nil
 	}}, err
 }
 
 // ResolveMigration implements the operator API.
 func (c *Core) ResolveMigration(request *apiv1.ResolveMigrationRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
-		a := c.attempts[request.Id]
+		a := c.attempts.Get(request.Id)
 		switch {
-		case a == nil && c.archives.Find(request.Id) == nil:
-			return 0, newMissingMigrationError(request.Id)
+		case a == nil && !c.attempts.IsArchived(request.Id):
+			return 0, attempts.NewMissingError(request.Id)
 		case !request.Restart:
 			return 0, apicall.NewInvalidError("restart must be true: resolving discards the guest's memory and its pending requests")
 		case a == nil:
@@ -205,70 +166,6 @@ func (c *Core) ResolveMigration(request *apiv1.ResolveMigrationRequest) (Query[*
 		return a.VmId, nil
 	})
 	return c.newVMQuery(vmID, request.Wait, checkStarted), err
-}
-
-// ListMigrations implements the operator API.
-func (c *Core) ListMigrations(request *apiv1.ListMigrationsRequest) (query Query[*apiv1.ListMigrationsResponse], err error) {
-	scan, err := newPageScan(request)
-	if err != nil {
-		return query, err
-	}
-	index := &c.openAttempts
-	var archives []*record.Archive
-	if !request.OnlyOpen && (len(request.States) == 0 || slices.ContainsFunc(request.States, isFinal)) {
-		index = &c.residentAttempts
-		archives = archive.FilterArchives(c.archives.Select(func(candidate *record.Archive) bool {
-			return scan.OverlapsRange(candidate.FirstSequence, candidate.LastSequence)
-		}), request)
-	}
-	iterate, startSequence := index.Ascend, scan.MinSequence
-	if scan.IsDescending {
-		iterate, startSequence = index.Descend, scan.MaxSequence
-	}
-	var views []*apiv1.Migration
-	iterate(startSequence, func(sequence uint64, a *attempt) bool {
-		if !scan.OverlapsRange(sequence, sequence) {
-			return false
-		}
-		if scan.Matches(a.Migration) {
-			views = append(views, c.buildMigrationView(a))
-		}
-		return len(views) < scan.MaxCount
-	})
-	query = NewReadyQuery(&apiv1.ListMigrationsResponse{Migrations: views})
-	query.AddArchived = func(response *apiv1.ListMigrationsResponse, readArchive archive.Reader) (_ *apiv1.ListMigrationsResponse, err error) {
-		if response.Migrations, err = scan.MergeArchives(response.Migrations, archives, readArchive); err != nil {
-			return nil, err
-		}
-		if pageSize := scan.MaxCount - 1; len(response.Migrations) > pageSize {
-			response.NextPageToken = strconv.FormatUint(response.Migrations[pageSize].Sequence, 10)
-			response.Migrations = response.Migrations[:pageSize]
-		}
-		return response, nil
-	}
-	return query, nil
-}
-
-// newPageScan selects the attempts of the requested page, and the first one of the next page.
-func newPageScan(request *apiv1.ListMigrationsRequest) (archive.Scan, error) {
-	pageSize, err := apicall.GetPageSize(request.Page)
-	scan := archive.Scan{
-		MinSequence: request.AfterSequence, MaxSequence: math.MaxUint64, IsDescending: request.NewestFirst, MaxCount: pageSize + 1,
-		Matches: func(m *apiv1.Migration) bool { return archive.MatchesFilter(m, request) },
-	}
-	token := request.Page.GetToken()
-	if err != nil || token == "" {
-		return scan, err
-	}
-	switch startSequence, err := strconv.ParseUint(token, 10, 64); {
-	case err != nil:
-		return scan, apicall.NewInvalidError("page token %.100q is not from a list of migrations", token)
-	case scan.IsDescending:
-		scan.MaxSequence = startSequence
-	default:
-		scan.MinSequence = startSequence
-	}
-	return scan, nil
 }
 
 func (c *Core) buildMigrationView(a *attempt) *apiv1.Migration {

@@ -32,7 +32,7 @@ func newSurveyQuery[T any](c *Core, diskID uint64, apply func(*segments.Survey) 
 // RecoverDisk implements the operator API.
 func (c *Core) RecoverDisk(request *apiv1.RecoverDiskRequest) (query Query[*apiv1.RecoveryPlan], err error) {
 	if c.requests.Get(request.RequestId) != nil {
-		return NewReadyQuery(&apiv1.RecoveryPlan{ConfirmationCode: request.ConfirmationCode, IsApplied: true}), nil
+		return apicall.NewReadyQuery(&apiv1.RecoveryPlan{ConfirmationCode: request.ConfirmationCode, IsApplied: true}), nil
 	}
 	d, err := apicall.FindByName(&c.disksByName, "disk", request.Name)
 	if err != nil {

@@ -37,7 +37,7 @@ func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.
 	if d == nil {
 		return query, status.Errorf(codes.NotFound, "disk %q was created and has since been deleted", request.Name)
 	}
-	return newImmediateQuery(d.buildView)
+	return apicall.NewImmediateQuery(d.buildView)
 }
 
 // DeleteDisk implements the operator API.
@@ -60,7 +60,7 @@ func (c *Core) DeleteDisk(request *apiv1.DeleteDiskRequest) (query Query[*apiv1.
 	if err != nil {
 		return query, err
 	}
-	return NewReadyQuery(&apiv1.DeleteDiskResponse{}), nil
+	return apicall.NewReadyQuery(&apiv1.DeleteDiskResponse{}), nil
 }
 
 // ListDisks implements the operator API.
@@ -150,5 +150,5 @@ func (c *Core) changeStore(requestID uint64, name string, change func(*segments.
 	if _, err := c.requests.ApplyOnce(requestID, func() (uint64, error) { return 0, change(s) }); err != nil {
 		return query, apicall.NewStateError("%v", err)
 	}
-	return newImmediateQuery(func() *apiv1.Store { return c.storage.BuildStoreView(s) })
+	return apicall.NewImmediateQuery(func() *apiv1.Store { return c.storage.BuildStoreView(s) })
 }

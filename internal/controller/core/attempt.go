@@ -43,8 +43,6 @@ type attempt struct {
 	isReopened bool
 }
 
-func isFinal(state apiv1.MigrationState) bool { return state >= migrationCompleted }
-
 func (a *attempt) edit() *record.Attempt { return writes.Edit(a.writes, a.stored) }
 
 func (a *attempt) isInDoubt() bool { return ownership.IsInDoubt(a.State) }
@@ -54,8 +52,8 @@ func (a *attempt) isSourceSettled() bool {
 	return a.Result != nil || a.source.hasLostBoot(a.stored.SourceBootId)
 }
 
-// getRecord returns nil for a nil attempt.
-func (a *attempt) getRecord() *record.Attempt {
+// GetRecord returns nil for a nil attempt.
+func (a *attempt) GetRecord() *record.Attempt {
 	if a == nil {
 		return nil
 	}
@@ -64,10 +62,8 @@ func (a *attempt) getRecord() *record.Attempt {
 
 func (c *Core) addAttempt(stored *record.Attempt) *attempt {
 	a := &attempt{Migration: stored.Migration, stored: stored, writes: c.writes, schedule: c.scheduler.NewAttempt(stored)}
-	c.attempts[a.Id] = a
-	c.residentAttempts.Load(a.Sequence, a)
-	c.lastSequence = max(c.lastSequence, a.Sequence)
-	if !isFinal(a.State) {
+	c.attempts.Add(a)
+	if !ownership.IsFinal(a.State) {
 		c.openAttempt(c.vms[a.VmId], a)
 	}
 	return a
@@ -79,7 +75,7 @@ func (c *Core) openAttempt(v *vm, a *attempt) {
 		a.destination = c.getOrAddHost(a.Destination)
 	}
 	v.attempt = a
-	c.openAttempts.Set(a.Sequence, a)
+	c.attempts.MarkOpen(a)
 	c.scheduler.OnAttemptOpened(&a.schedule, a.source.getSchedule(), a.destination.getSchedule())
 	c.updateIndexes(v)
 	c.vmQueue.Push(v)
@@ -96,24 +92,23 @@ func (c *Core) startAttempt(v *vm, destination *host, migration *apiv1.Migration
 }
 
 func (c *Core) createAttempt(v *vm, migration *apiv1.Migration) *attempt {
-	migration.Sequence = c.lastSequence + 1
+	migration.Sequence = c.attempts.GetNextSequence()
 	migration.VmId, migration.VmName, migration.Source = v.Spec.Id, v.Spec.Name, v.Owner.Host
 	migration.AttemptNumber, migration.Options = v.FailedAttemptCount+1, v.limitThrottle(migration.Options)
 	migration.State, migration.StartUnixNs = migrationInProgress, c.clock.Now().UnixNano()
 	a := c.addAttempt(&record.Attempt{Migration: migration, SourceBootId: v.Owner.BootId})
 	c.writes.Create(a.stored)
-	c.evictAttempts()
-	c.archiveAttempts()
+	c.attempts.Trim()
 	return a
 }
 
 // handleUnexpectedAttempt deals with an attempt that the owner has open and the
 // record does not: the source was wrongly confirmed down, or etcd was restored.
 func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *nodepb.CopyReport) {
-	a := c.attempts[report.OutgoingAttemptId]
+	a := c.attempts.Get(report.OutgoingAttemptId)
 	switch {
 	case a != nil && (a.Result != nil || a.VmId != v.Spec.Id):
-	case a == nil && c.archives.Find(report.OutgoingAttemptId) != nil:
+	case a == nil && c.attempts.IsArchived(report.OutgoingAttemptId):
 	case report.State != copyReleased:
 		c.requireCancellation(v, source, report.OutgoingAttemptId)
 	case a == nil:
@@ -142,9 +137,9 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		c.noteReportedGrant(v, h, max(result.GrantNumber, result.HighestGrantNumber))
 		c.vmQueue.Push(v)
 	}
-	if a := c.attempts[result.AttemptId]; a != nil && a.Source == h.Name {
+	if a := c.attempts.Get(result.AttemptId); a != nil && a.Source == h.Name {
 		// An open attempt is written when it closes, and its source repeats the result until then.
-		if isFinal(a.State) && a.Result == nil {
+		if ownership.IsFinal(a.State) && a.Result == nil {
 			a.edit().Migration.Result = proto.CloneOf(result)
 		} else {
 			a.Result = proto.CloneOf(result)
@@ -156,7 +151,7 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		a.Result.Reason, a.Result.Destination = text.TruncateReason(result.Reason), text.TruncateReason(result.Destination)
 		a.SentBytes = max(a.SentBytes, result.Metrics.GetSentBytes())
 		a.correctPause()
-		if !isFinal(a.State) {
+		if !ownership.IsFinal(a.State) {
 			return
 		}
 	}
@@ -204,7 +199,7 @@ func (c *Core) advanceAttempt(v *vm) {
 		isSourceSettled = c.advanceSource(v, a)
 	}
 	if isSourceSettled {
-		if c.settleDestination(v, a); isFinal(a.State) {
+		if c.settleDestination(v, a); ownership.IsFinal(a.State) {
 			return
 		}
 	}
@@ -308,7 +303,7 @@ func (c *Core) settleDestination(v *vm, a *attempt) {
 	if outcome.IsUndelivered && !v.IsActive {
 		v.edit().Reason = outcome.Reason
 	}
-	if isFinal(outcome.State) {
+	if ownership.IsFinal(outcome.State) {
 		c.closeAttempt(v, a, outcome.State, outcome.Reason)
 	}
 }
@@ -318,7 +313,7 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	a.edit().Migration.Phase = apiv1.HandoffPhase_HANDOFF_PHASE_UNSPECIFIED
 	v.attempt = nil
 	c.noteFailedGrant(v, a)
-	c.openAttempts.Delete(a.Sequence)
+	c.attempts.MarkFinal(a)
 	if outgoingID := c.getOwnerReport(v).GetOutgoingAttemptId(); outgoingID != 0 && outgoingID != a.Id {
 		// The owner's unexpected attempt could not be handled while this one was open.
 		c.vmQueue.Push(v)

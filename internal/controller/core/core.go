@@ -19,6 +19,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"drainless/internal/controller/core/attempts"
+
 	"drainless/internal/controller/core/features"
 
 	"github.com/tidwall/btree"
@@ -91,7 +93,7 @@ type Config struct {
 	MigrationHistory int
 	// MinRebalanceBytes is as in segments.Config.
 	MinRebalanceBytes int64
-	// ArchiveSize is the number of attempts in an archive. Zero selects defaultArchiveSize.
+	// ArchiveSize is the number of attempts in an archive. Zero selects the default.
 	ArchiveSize int
 	// MaxMigrations bounds the open attempts of all drains and waves together. Zero is no limit.
 	MaxMigrations int
@@ -113,7 +115,8 @@ type Core struct {
 	// startTime is when the nodes could first report.
 	startTime time.Time
 
-	attemptLog
+	migrationService
+	attempts *attempts.Log[*attempt]
 	storageState
 	// Service has the calls of the operator API that concern cordons, drains and waves.
 	wave.Service

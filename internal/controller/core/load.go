@@ -96,7 +96,7 @@ func (c *Core) Start(now time.Time) {
 	c.grants.Start()
 	c.Machines.Start()
 	c.Features.Start()
-	for _, a := range c.residentAttempts.Values() {
+	for _, a := range c.attempts.ListResident() {
 		c.scheduler.WatchDiskImpact(&a.schedule)
 	}
 	c.StartWarmup()

@@ -35,11 +35,11 @@ func (c *Core) reconcileOwnership(v *vm) {
 	for _, h := range hosts {
 		facts = append(facts, h.getFacts(v))
 	}
-	decision := ownership.Decide(v.Vm, v.attempt.getRecord(), facts)
+	decision := ownership.Decide(v.Vm, v.attempt.GetRecord(), facts)
 	for index, h := range hosts {
 		if decision.Copies[index].Claim == ownership.UnprovenClaim {
 			facts[index].HasSignedGrants = c.verifyGrants(v, h, c.requireDescription(v, h))
-			decision = ownership.Decide(v.Vm, v.attempt.getRecord(), facts)
+			decision = ownership.Decide(v.Vm, v.attempt.GetRecord(), facts)
 		}
 	}
 

@@ -11,16 +11,6 @@ type Query[T any] = apicall.Query[T]
 // Topic names the object that a waiting call depends on.
 type Topic = apicall.Topic
 
-// NewReadyQuery returns a Query that has its result already.
-func NewReadyQuery[T any](result T) Query[T] {
-	return Query[T]{Poll: func() (T, bool, error) { return result, true, nil }}
-}
-
-// newImmediateQuery returns a Query whose result is ready once the core has settled.
-func newImmediateQuery[T any](getResult func() T) (Query[T], error) {
-	return Query[T]{Poll: func() (T, bool, error) { return getResult(), true, nil }}, nil
-}
-
 // IsWarm reports whether WaitForWarmup is ready.
 func (c *Core) IsWarm() bool { return c.isWarm }
 
@@ -49,7 +39,7 @@ func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 		DisconnectedVmCount: uint32(counts.vmsByState[apiv1.VmState_VM_STATE_DISCONNECTED]),
 		UnreachableVmCount:  uint32(counts.vmsByState[apiv1.VmState_VM_STATE_UNREACHABLE]),
 
-		OpenMigrationCount: uint32(c.openAttempts.Len()),
+		OpenMigrationCount: uint32(c.attempts.CountOpen()),
 	}
 	c.Features.DescribeStatus(result)
 	for _, known := range c.Controllers.List() {

@@ -197,7 +197,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool, permit grants.Permit) {
 
 // updateIndexes brings the VM's state and its hosts' accounting up to date.
 func (c *Core) updateIndexes(v *vm) {
-	if v.state = ownership.GetVMState(v.Vm, v.attempt.getRecord()); v.isDeleted {
+	if v.state = ownership.GetVMState(v.Vm, v.attempt.GetRecord()); v.isDeleted {
 		v.state = apiv1.VmState_VM_STATE_UNSPECIFIED
 	}
 	c.counts.vmsByState[v.shownState]--

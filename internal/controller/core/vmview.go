@@ -99,7 +99,7 @@ func (v *vm) getStallReason() string {
 
 // explainAttempt says why an attempt failed or what it waits for, and what would end that.
 func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
-	if isFinal(a.State) {
+	if ownership.IsFinal(a.State) {
 		return a.Reason, ""
 	}
 	destination := cmp.Or(a.Destination, "the destination")

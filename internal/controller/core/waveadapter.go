@@ -29,11 +29,11 @@ func (e waveEnvironment) IsFeatureEnabled(f feature.Feature) bool {
 	return e.core.Features.IsEnabled(f)
 }
 func (e waveEnvironment) RequestCancellation(a *wave.Attempt) {
-	e.core.requestCancellation(e.core.attempts[a.Id])
+	e.core.requestCancellation(e.core.attempts.Get(a.Id))
 }
 
 func (e waveEnvironment) ScanLatestAttempts(yield func(*wave.Attempt) bool) {
-	e.core.residentAttempts.Reverse(func(_ uint64, a *attempt) bool { return yield(&a.schedule) })
+	e.core.attempts.ScanLatest(func(a *attempt) bool { return yield(&a.schedule) })
 }
 
 func (e waveEnvironment) NewID() uint64      { return e.core.newID() }
@@ -78,7 +78,7 @@ func (e waveEnvironment) ReleaseBarrier(attempts []*wave.Attempt, pauseUnixNs in
 	var sources []*host
 	attemptIDs := map[*host][]uint64{}
 	for _, prepared := range attempts {
-		a := c.attempts[prepared.Id]
+		a := c.attempts.Get(prepared.Id)
 		a.BarrierUnixNs = pauseUnixNs
 		c.requireBarrierCall(c.vms[a.VmId], a).session = a.source.session
 		if attemptIDs[a.source] == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -48,7 +49,7 @@ func TestCallWaitsForAWarmupThatRestartsBeforeIt(t *testing.T) {
 	connectStore()
 	ctx := &hookedContext{Context: t.Context(), steps: []func(){failGateway, connectStore}}
 	wasWarm, err := runQueryAfterWarmup(ctx, l, callOptions{needsWarmup: true, skipsCommit: true}, func(c *core.Core) (core.Query[bool], error) {
-		return core.NewReadyQuery(c.IsWarm()), nil
+		return apicall.NewReadyQuery(c.IsWarm()), nil
 	})
 	require.NoError(t, err)
 	require.True(t, wasWarm)

@@ -15,6 +15,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/access"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/witness"
 	"drainless/internal/platform/clock"
@@ -123,7 +124,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ *apiv1.GetClusterStatu
 	state := l.GetRecordsState()
 	if l.isLoaded() {
 		return runQuery(ctx, l, callOptions{skipsCommit: state != apiv1.RecordsState_RECORDS_STATE_OPEN}, func(*core.Core) (core.Query[*apiv1.ClusterStatus], error) {
-			return core.NewReadyQuery(l.getClusterStatus()), nil
+			return apicall.NewReadyQuery(l.getClusterStatus()), nil
 		})
 	}
 	l.updateTracker(func() {

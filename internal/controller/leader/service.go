@@ -9,6 +9,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -40,7 +41,7 @@ func serveCall[Request, Response any](ctx context.Context, s *Service, request R
 ) (*Response, error) {
 	return serveQuery(ctx, s, request, options, func(c *core.Core, request Request) (core.Query[*Response], error) {
 		response, err := run(c, request)
-		return core.NewReadyQuery(response), err
+		return apicall.NewReadyQuery(response), err
 	})
 }
 

@@ -22,3 +22,13 @@ type Query[T any] struct {
 	// the writes before that Poll are committed. It does not use the core, so it needs no lock.
 	AddArchived func(result T, readArchive archive.Reader) (T, error)
 }
+
+// NewReadyQuery returns a Query that has its result already.
+func NewReadyQuery[T any](result T) Query[T] {
+	return Query[T]{Poll: func() (T, bool, error) { return result, true, nil }}
+}
+
+// NewImmediateQuery returns a Query whose result is ready once the core has settled.
+func NewImmediateQuery[T any](getResult func() T) (Query[T], error) {
+	return Query[T]{Poll: func() (T, bool, error) { return getResult(), true, nil }}, nil
+}

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/record"
 )
 
@@ -86,7 +87,7 @@ func RequireRefusal[Request, Response any](c *Cluster, start func(*core.Core, Re
 func AsQuery[Request, Response any](run func(*core.Core, Request) (Response, error)) func(*core.Core, Request) (core.Query[Response], error) {
 	return func(c *core.Core, request Request) (core.Query[Response], error) {
 		response, err := run(c, request)
-		return core.NewReadyQuery(response), err
+		return apicall.NewReadyQuery(response), err
 	}
 }
 

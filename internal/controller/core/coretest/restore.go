@@ -10,6 +10,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -72,7 +73,7 @@ func (c *Cluster) GetFirstDisk() *apiv1.Disk {
 
 func RequestDiskGrant(leader *core.Core, request *apiv1.GrantDiskRequest) (core.Query[*apiv1.GrantDiskResponse], error) {
 	response, err := leader.GrantDisk(request, "operator")
-	return core.NewReadyQuery(response), err
+	return apicall.NewReadyQuery(response), err
 }
 
 // FenceAsOperator leaves on the replicas what a copy under grant leaves after startCount starts.

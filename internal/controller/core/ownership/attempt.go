@@ -117,3 +117,8 @@ func GetVMState(vm *record.Vm, attempt *record.Attempt) apiv1.VmState {
 	}
 	return apiv1.VmState_VM_STATE_STOPPED
 }
+
+// IsFinal reports whether an attempt in state has ended.
+func IsFinal(state apiv1.MigrationState) bool {
+	return state >= apiv1.MigrationState_MIGRATION_STATE_COMPLETED
+}

@@ -1,4 +1,4 @@
-package core_test
+package attempts_test
 
 import (
 	"fmt"
