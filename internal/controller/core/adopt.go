@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"drainless/internal/controller/core/calls"
+
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/text"
 
@@ -35,7 +37,8 @@ const (
 
 func (c *Core) getOrAddUnknownVM(vmID uint64) *vm {
 	if c.unknownVMs[vmID] == nil {
-		c.unknownVMs[vmID] = &vm{Vm: &record.Vm{Spec: &apiv1.VmSpec{Id: vmID}}, isUnknown: true}
+		v := &vm{Vm: &record.Vm{Spec: &apiv1.VmSpec{Id: vmID}}, isUnknown: true}
+		c.unknownVMs[vmID], v.calls = v, c.dispatcher.NewSet(vmID, waveVM{c, v})
 	}
 	return c.unknownVMs[vmID]
 }
@@ -61,12 +64,12 @@ func (c *Core) stopHeldCopies(placeholder *vm, wait bool) Query[*apiv1.Vm] {
 	sessions := map[*host]Session{}
 	holders := slices.Clone(placeholder.reporters)
 	for _, h := range holders {
-		sessions[h] = h.session
+		sessions[h] = h.link.GetSession()
 	}
 	return Query[*apiv1.Vm]{Topics: []Topic{{VMID: placeholder.Spec.Id}}, Poll: func() (*apiv1.Vm, bool, error) {
 		view := &apiv1.Vm{Spec: &apiv1.VmSpec{Id: placeholder.Spec.Id, Name: text.FormatID(placeholder.Spec.Id)}, State: apiv1.VmState_VM_STATE_STOPPED}
 		for _, h := range holders {
-			if h.session != sessions[h] {
+			if h.link.GetSession() != sessions[h] {
 				return nil, true, status.Errorf(codes.Aborted, "%s has disconnected, so its copy may remain; repeat the command once it has connected", h.Name)
 			}
 		}
@@ -87,7 +90,7 @@ func (c *Core) stopHeldCopies(placeholder *vm, wait bool) Query[*apiv1.Vm] {
 // reconcileUnknownVM adopts the VM from the first host that has the right to run it and a valid assignment.
 func (c *Core) reconcileUnknownVM(placeholder *vm) {
 	vmID := placeholder.Spec.Id
-	defer c.dropUnrequiredCalls(placeholder)
+	defer placeholder.calls.DropUnrequired()
 	if placeholder.stopsHeldCopies {
 		c.config.Sink.Notify(Topic{VMID: vmID})
 	}
@@ -95,10 +98,10 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		report := h.reports[vmID]
 		if report.GetState() == nodepb.CopyState_COPY_STATE_STARTING {
 			// Nothing will complete this start, and its disks wait for it.
-			c.requireRevocation(placeholder, h, report.GrantNumber+1, false, orphanCleanupDelay)
+			placeholder.calls.EnsureRevocation(&h.link, report.GrantNumber+1, false, orphanCleanupDelay)
 		}
 		if placeholder.stopsHeldCopies && ownership.IsHeldAfterDamage(report) {
-			c.requireStop(placeholder, h, report.GrantNumber, &record.StopRequest{Force: true})
+			placeholder.calls.EnsureStop(&h.link, report.GrantNumber, &record.StopRequest{Force: true})
 		}
 		if !hasRightToRun(report) {
 			continue
@@ -137,23 +140,23 @@ func (c *Core) indexGrantedDisks(placeholder *vm, h *host, assignment *nodepb.As
 
 // requireDescription asks h for the assignment of its copy. It returns nil until h has replied with success.
 func (c *Core) requireDescription(v *vm, h *host) *nodepb.CommandReply {
-	k := c.requireCall(v, callKey{host: h, kind: callDescribe, number: uint64(h.reports[v.Spec.Id].GrantNumber)})
-	c.sendUntilSuccess(k, func() *nodepb.HostCommand {
+	k := v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.Describe, Number: uint64(h.reports[v.Spec.Id].GrantNumber)})
+	k.SendUntilSuccess(func() *nodepb.HostCommand {
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Describe{Describe: &nodepb.DescribeCopy{VmId: v.Spec.Id}}}
 	})
-	if !k.hasSucceeded() {
-		c.scheduleReconcile(v, k.createTime.Add(arrivalDelay))
+	if !k.HasSucceeded() {
+		c.scheduleReconcile(v, k.CreateTime.Add(arrivalDelay))
 		return nil
 	}
-	return k.reply
+	return k.Reply
 }
 
 // isAwaitingDescription reports whether a copy may yet become the owner, so that no stop, start or
 // attempt may take the VM to have none. A host that does not answer delays them by arrivalDelay.
 func (c *Core) isAwaitingDescription(v *vm) bool {
-	for _, k := range v.calls {
-		if k.kind == callDescribe && k.isRequired && k.reply == nil && !c.clock.IsDeadlineReached(k.createTime.Add(arrivalDelay)) && !c.isClaimOverdue(v, k.host) {
-			v.wait = lifecycle.NewWait(lifecycle.WaitForHost, k.host.Name+" reports a copy of the VM, and has yet to show its grant")
+	for k := range v.calls.ScanRequired {
+		if k.Kind == calls.Describe && k.Reply == nil && !c.clock.IsDeadlineReached(k.CreateTime.Add(arrivalDelay)) && !c.isClaimOverdue(v, c.hosts[k.Link.HostName]) {
+			v.wait = lifecycle.NewWait(lifecycle.WaitForHost, k.Link.HostName+" reports a copy of the VM, and has yet to show its grant")
 			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 			return true
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/calls"
+
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/text"
@@ -308,12 +310,12 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 		return query, err
 	}
 	deadline := c.clock.Now().Add(guestCallTimeout)
-	k := &call{vm: v}
+	k := v.calls.NewCall(calls.Key{})
 	lastError := "its host has not answered"
 	var consoleLogID uint64
 	poll := func() (*apiv1.GuestStatus, bool, error) {
-		if k.reply != nil && k.reply.Error == "" {
-			result := cmp.Or(k.reply.GuestStatus, &apiv1.GuestStatus{})
+		if k.Reply != nil && k.Reply.Error == "" {
+			result := cmp.Or(k.Reply.GuestStatus, &apiv1.GuestStatus{})
 			c.saveConsoleResult(request, result)
 			if request.Action == apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE {
 				result.ConsoleLogId = consoleLogID
@@ -330,26 +332,26 @@ func (c *Core) ControlGuest(request *apiv1.ControlGuestRequest) (query Query[*ap
 			return nil, true, apicall.NewStateError("VM %q is not running: %s", request.Name, cmp.Or(reason, "it is stopped"))
 		case c.clock.IsDeadlineReached(deadline):
 			return nil, true, apicall.NewStateError("VM %q has not answered within %s: %s", request.Name, guestCallTimeout, cmp.Or(reason, lastError))
-		case k.reply != nil:
-			lastError = k.reply.Error
-			if retryTime := k.replyTime.Add(guestCallRetryDelay); !c.clock.IsDeadlineReached(retryTime) {
+		case k.Reply != nil:
+			lastError = k.Reply.Error
+			if retryTime := k.ReplyTime.Add(guestCallRetryDelay); !c.clock.IsDeadlineReached(retryTime) {
 				c.scheduleReconcile(v, retryTime)
 				return nil, false, nil
 			}
-			k = &call{vm: v}
+			k = v.calls.NewCall(calls.Key{})
 		}
 		if owner := c.getOwner(v); owner != nil {
-			if k.host != owner && k.session != 0 && len(request.ConsoleInput) > 0 {
+			if k.Link != &owner.link && k.WasEverSent() && len(request.ConsoleInput) > 0 {
 				// Only the previous owner knows whether the guest has had this input.
-				if k.isSent() {
+				if k.IsSent() {
 					return nil, false, nil
 				}
-				return nil, true, status.Errorf(codes.Aborted, "%s has disconnected, so VM %q may or may not have received the input", k.host.Name, request.Name)
+				return nil, true, status.Errorf(codes.Aborted, "%s has disconnected, so VM %q may or may not have received the input", k.Link.HostName, request.Name)
 			}
-			if k.host != owner {
-				k = &call{vm: v, callKey: callKey{host: owner, kind: callControlGuest}}
+			if k.Link != &owner.link {
+				k = v.calls.NewCall(calls.Key{Link: &owner.link, Kind: calls.ControlGuest})
 			}
-			c.sendRequest(k, func() *nodepb.HostCommand {
+			k.SendRequest(func() *nodepb.HostCommand {
 				c.saveConsoleRequest(v, request)
 				consoleLogID = v.getConsoleLogID()
 				return &nodepb.HostCommand{Body: &nodepb.HostCommand_ControlGuest{ControlGuest: &nodepb.ControlCopy{

@@ -3,6 +3,8 @@ package core
 import (
 	"time"
 
+	"drainless/internal/controller/core/calls"
+
 	"drainless/internal/controller/core/text"
 	"drainless/internal/controller/core/wave"
 
@@ -110,7 +112,7 @@ func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *nodepb.CopyR
 	case a != nil && (a.Result != nil || a.VmId != v.Spec.Id):
 	case a == nil && c.attempts.IsArchived(report.OutgoingAttemptId):
 	case report.State != copyReleased:
-		c.requireCancellation(v, source, report.OutgoingAttemptId)
+		v.calls.EnsureCancellation(&source.link, report.OutgoingAttemptId)
 	case a == nil:
 		testhook.MarkBranch("controller.adopted_attempt")
 		c.createAttempt(v, &apiv1.Migration{Id: report.OutgoingAttemptId, GrantNumber: report.GrantNumber + 1})
@@ -119,12 +121,6 @@ func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *nodepb.CopyR
 		a.edit().Migration.State, a.edit().Migration.EndUnixNs, a.edit().Migration.Reason, a.isReopened = migrationInDoubt, 0, "", true
 		c.openAttempt(v, a)
 	}
-}
-
-func (c *Core) requireCancellation(v *vm, source *host, attemptID uint64) {
-	c.sendOnce(c.requireCall(v, callKey{host: source, kind: callCancel, number: attemptID}), func() *nodepb.HostCommand {
-		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Cancel{Cancel: &nodepb.CancelAttempt{VmId: v.Spec.Id, AttemptId: attemptID}}}
-	})
 }
 
 // applyResult keeps a source's result. The source repeats it until the attempt
@@ -175,7 +171,7 @@ func (a *attempt) correctPause() {
 }
 
 func (c *Core) acknowledgeResult(source *host, result *apiv1.AttemptResult) {
-	c.sendToHost(source, &nodepb.HostCommand{Body: &nodepb.HostCommand_Acknowledge{
+	source.link.Send(&nodepb.HostCommand{Body: &nodepb.HostCommand_Acknowledge{
 		Acknowledge: &nodepb.AcknowledgeResult{VmId: result.VmId, AttemptId: result.AttemptId},
 	}})
 }
@@ -232,19 +228,19 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	if isReported {
 		a.Phase, a.SentBytes = report.OutgoingPhase, report.OutgoingSentBytes
 	}
-	k := c.requireCall(v, callKey{host: source, kind: callMigrate, number: a.Id})
+	k := v.calls.Ensure(calls.Key{Link: &source.link, Kind: calls.Migrate, Number: a.Id})
 	if isReported {
-		k.session, k.sendTime = source.session, c.clock.Now()
+		k.MarkSent()
 	} else if a.destination == nil {
 		return source.IsConnected()
 	}
-	if !k.isSent() {
+	if !k.IsSent() {
 		canStart := !source.IsConnected() || hasCopy(report) && report.GrantNumber < a.GrantNumber
 		if permit, err := v.grants.Authorize(grants.ForGrant); err != nil && !canStart {
 			// Restored records have an attempt that ended long ago. Its end must not wait for a grant.
-			k.session, k.sendTime = source.session, c.clock.Now()
+			k.MarkSent()
 		} else if !c.waitForGrants(v, err) {
-			c.sendOnce(k, func() *nodepb.HostCommand {
+			k.SendOnce(func() *nodepb.HostCommand {
 				return &nodepb.HostCommand{Body: &nodepb.HostCommand_Migrate{Migrate: &nodepb.StartAttempt{
 					Assignment: v.buildAssignment(permit, ownership.GetDestinationHolder(a.stored), a.Source), Options: a.Options,
 					Destination: a.Destination, DestinationAddress: a.destination.HandoffAddress,
@@ -253,18 +249,18 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 		}
 	}
 	if a.stored.IsCancelRequested || v.Stop != nil || isReported && a.Phase <= apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && c.hasTimedOut(a) {
-		c.requireCancellation(v, source, a.Id)
+		v.calls.EnsureCancellation(&source.link, a.Id)
 	}
 	if report.GetState() == copyReleased && (a.stored.IsDiscardRequested || v.Stop.GetForce()) {
-		c.requireRevocation(v, source, a.GrantNumber, true, 0)
+		v.calls.EnsureRevocation(&source.link, a.GrantNumber, true, 0)
 	}
 	if isReported && a.Phase == apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED && a.BarrierUnixNs != 0 {
-		c.sendOnce(c.requireBarrierCall(v, a), func() *nodepb.HostCommand { return c.newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
+		v.ensureBarrierCall(a).SendOnce(func() *nodepb.HostCommand { return c.newBarrierCommand([]uint64{a.Id}, a.BarrierUnixNs) })
 	}
-	if isReported || !k.isSent() {
+	if isReported || !k.IsSent() {
 		return false
 	}
-	deadline := k.sendTime.Add(silentSourceTimeout)
+	deadline := k.SendTime.Add(silentSourceTimeout)
 	c.scheduleReconcile(v, deadline)
 	return c.clock.IsDeadlineReached(deadline)
 }
@@ -296,7 +292,7 @@ func (c *Core) settleDestination(v *vm, a *attempt) {
 		if ownership.IsHandedOver(a.stored) {
 			delay = arrivalDelay
 		}
-		if revocation := c.requireRevocation(v, a.destination, a.GrantNumber+1, false, delay); !revocation.hasSucceeded() {
+		if revocation := v.calls.EnsureRevocation(&a.destination.link, a.GrantNumber+1, false, delay); !revocation.HasSucceeded() {
 			return
 		}
 	}
@@ -340,8 +336,8 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	c.scheduler.OnAttemptClosed(&v.schedule, &a.schedule)
 }
 
-func (c *Core) requireBarrierCall(v *vm, a *attempt) *call {
-	return c.requireCall(v, callKey{host: a.source, kind: callReleaseBarrier, number: a.Id})
+func (v *vm) ensureBarrierCall(a *attempt) *calls.Call {
+	return v.calls.Ensure(calls.Key{Link: &a.source.link, Kind: calls.ReleaseBarrier, Number: a.Id})
 }
 
 // newBarrierCommand states the pause time also as a delay, since a host's clock may differ from the leader's.

@@ -29,11 +29,11 @@ func (v *vm) isBoundTo(h *host) bool {
 func (c *Core) noteReportedGrant(v *vm, h *host, grantNumber uint32) {
 	if v.isBoundTo(h) {
 		v.grants.ApplyReportedNumber(grantNumber)
-	} else if grantNumber > v.LastGrantNumber && v.surveyedSessions[h] != h.session {
+	} else if grantNumber > v.LastGrantNumber && v.surveyedSessions[h] != h.link.GetSession() {
 		if v.surveyedSessions == nil {
 			v.surveyedSessions = map[*host]Session{}
 		}
-		v.surveyedSessions[h] = h.session
+		v.surveyedSessions[h] = h.link.GetSession()
 		v.grants.Invalidate()
 	}
 }
@@ -43,18 +43,18 @@ func (c *Core) noteClaim(v *vm, h *host, report *nodepb.CopyReport) {
 	switch {
 	case v.isBoundTo(h):
 		delete(v.claims, h)
-	case hasRightToRun(report) && v.claims[h].session != h.session:
+	case hasRightToRun(report) && v.claims[h].session != h.link.GetSession():
 		if v.claims == nil {
 			v.claims = map[*host]claim{}
 		}
-		v.claims[h] = claim{session: h.session, reportTime: c.clock.Now()}
+		v.claims[h] = claim{session: h.link.GetSession(), reportTime: c.clock.Now()}
 	}
 }
 
 // isClaimOverdue reports whether h has had arrivalDelay to prove its copy of v, or to end it.
 func (c *Core) isClaimOverdue(v *vm, h *host) bool {
 	first, exists := v.claims[h]
-	return exists && first.session == h.session && c.clock.IsDeadlineReached(first.reportTime.Add(arrivalDelay))
+	return exists && first.session == h.link.GetSession() && c.clock.IsDeadlineReached(first.reportTime.Add(arrivalDelay))
 }
 
 // findClaimant returns a host that reports the right to run v and whose claim is not overdue, or nil.

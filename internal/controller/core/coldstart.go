@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/calls"
+
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/text"
 
@@ -84,8 +86,8 @@ func (c *Core) advanceStart(v *vm) {
 		return
 	}
 
-	k := c.requireCall(v, callKey{host: target, kind: callStart, number: start.Target.AttemptId + uint64(len(start.RequiredHosts))})
-	c.sendRequest(k, func() *nodepb.HostCommand {
+	k := v.calls.Ensure(calls.Key{Link: &target.link, Kind: calls.Start, Number: start.Target.AttemptId + uint64(len(start.RequiredHosts))})
+	k.SendRequest(func() *nodepb.HostCommand {
 		for _, name := range start.RequiredHosts {
 			if c.hosts[name].IsConfirmedDown {
 				v.edit().Start.PresumedDownHosts = sliceset.Add(start.PresumedDownHosts, name)
@@ -96,8 +98,8 @@ func (c *Core) advanceStart(v *vm) {
 			Start: &nodepb.StartCopy{Assignment: v.buildAssignment(permit, start.Target, ""), ClearedHosts: slices.Clone(start.RequiredHosts)},
 		}}
 	})
-	if k.reply != nil {
-		c.applyStartReply(v, k.reply)
+	if k.Reply != nil {
+		c.applyStartReply(v, k.Reply)
 	}
 }
 
@@ -137,7 +139,7 @@ func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
 	isCleared := true
 	for _, name := range v.Start.RequiredHosts {
 		h := c.getOrAddHost(name)
-		if h == target || h.IsConfirmedDown || c.requireRevocation(v, h, v.Start.Target.GrantNumber, false, 0).hasSucceeded() {
+		if h == target || h.IsConfirmedDown || v.calls.EnsureRevocation(&h.link, v.Start.Target.GrantNumber, false, 0).HasSucceeded() {
 			continue
 		}
 		isCleared = false

@@ -19,6 +19,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"drainless/internal/controller/core/calls"
+
 	"drainless/internal/controller/core/attempts"
 
 	"drainless/internal/controller/core/features"
@@ -136,7 +138,7 @@ type Core struct {
 
 	vmQueue workqueue.Queue[*vm]
 
-	lastCommandID uint64
+	dispatcher *calls.Dispatcher
 	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
 	isWarm, isSchedulingEnabled bool
 	hasHostMajority             bool

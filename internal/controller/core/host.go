@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"drainless/internal/controller/core/calls"
+
 	"drainless/internal/controller/core/text"
 	"drainless/internal/controller/core/wave"
 	"drainless/internal/platform/sliceset"
@@ -21,13 +23,10 @@ import (
 type host struct {
 	*machine.Host
 
-	// session is zero while the host is disconnected.
-	session    Session
+	link       calls.Link
 	controller string
 	// reports is keyed by VM id, and is empty while the host is disconnected.
 	reports map[uint64]*nodepb.CopyReport
-	// calls is keyed by command id.
-	calls map[uint64]*call
 
 	// unfencedVMs name it in UnfencedSources.
 	unfencedVMs []*vm
@@ -48,7 +47,8 @@ func (c *Core) getOrAddHost(name string) *host { return unwrapMachine(c.Machines
 func (c *Core) ConnectHost(name, controller string, session Session, hello *nodepb.HostHello) {
 	c.DisconnectHost(name)
 	h := c.getOrAddHost(name)
-	h.session, h.controller = session, controller
+	h.link.Connect(session)
+	h.controller = controller
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
 	h.Connect(hello)
 	c.counts.connectedHosts++
@@ -82,10 +82,8 @@ func (c *Core) DisconnectHost(name string) {
 			c.vmQueue.Push(v)
 		}
 	}
-	for _, commandID := range slices.Sorted(maps.Keys(h.calls)) {
-		c.vmQueue.Push(h.calls[commandID].vm)
-	}
-	h.session, h.controller, h.reports, h.calls = 0, "", nil, nil
+	h.link.Disconnect()
+	h.controller, h.reports = "", nil
 	h.Disconnect()
 	c.watchReachability(h)
 	c.counts.connectedHosts--
@@ -96,7 +94,7 @@ func (c *Core) DisconnectHost(name string) {
 // IsHostIdle reports whether no wave, attempt or command would wait for the connected host to reconnect.
 func (c *Core) IsHostIdle(name string) bool {
 	h := c.hosts[name]
-	return !h.IsCordoned && len(h.calls) == 0 && !h.schedule.HasDisruptedVM()
+	return !h.IsCordoned && h.link.IsIdle() && !h.schedule.HasDisruptedVM()
 }
 
 // HandleHostMessage applies a message of the host's current session.
@@ -113,11 +111,7 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 	case *nodepb.HostMessage_Result:
 		c.applyResult(h, body.Result)
 	case *nodepb.HostMessage_Reply:
-		if answered := h.calls[body.Reply.CommandId]; answered != nil {
-			delete(h.calls, body.Reply.CommandId)
-			answered.reply, answered.replyTime = body.Reply, c.clock.Now()
-			c.vmQueue.Push(answered.vm)
-		} else {
+		if !h.link.ApplyReply(body.Reply) {
 			c.scheduler.OnHostReply(h.schedule, body.Reply)
 		}
 	}
@@ -146,8 +140,8 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 		c.noteCopyReport(v, h, report)
 	case c.hasTombstone(report.VmId):
 		if hasCopy(report) {
-			c.sendToHost(h, newRevokeCommand(report.VmId, report.GrantNumber+1, true))
-			c.sendToHost(h, newStopCommand(report.VmId, report.GrantNumber, true))
+			h.link.Send(calls.NewRevokeCommand(report.VmId, report.GrantNumber+1, true))
+			h.link.Send(calls.NewStopCommand(report.VmId, report.GrantNumber, true))
 		}
 		return
 	default:

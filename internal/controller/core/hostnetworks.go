@@ -9,6 +9,6 @@ import (
 func (c *Core) applyNetworkStatuses(h *host, statuses []*apiv1.NetworkStatus) {
 	if c.networks.SetStatuses(h.Name, h.HandoffAddress, statuses); len(statuses) > 0 {
 		peers := c.networks.SelectPeers(h.Name, func(name string) bool { return c.hosts[name].IsCordoned })
-		c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_SetNetworkPeers{SetNetworkPeers: peers}})
+		h.link.Send(&nodepb.HostCommand{Body: &nodepb.HostCommand_SetNetworkPeers{SetNetworkPeers: peers}})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"drainless/internal/controller/core/calls"
+
 	"drainless/internal/controller/core/features"
 
 	"drainless/internal/controller/core/apicall"
@@ -33,9 +35,8 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		hosts:        map[string]*host{},
 		vms:          make(map[uint64]*vm, len(vmRecords)),
 		unknownVMs:   map[uint64]*vm{},
-		// A reply to a command of an earlier term must match no call of this one.
-		lastCommandID: config.Random.Uint64() >> 1,
 	}
+	c.dispatcher = calls.NewDispatcher(c.writes, c.clock, func() uint64 { return c.config.Term }, config.Random.Uint64()>>1)
 	c.writes.BeforeFlush = c.saveCounterparts
 	c.requests = apicall.LoadRequests(c.writes, c.clock, record.Select[*record.Request](records))
 	c.tombstones = writes.LoadBoundedSet(c.writes, record.Select[*record.Tombstone](records), maxTombstoneCount)

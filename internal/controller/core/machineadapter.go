@@ -19,7 +19,7 @@ func (e machineEnvironment) HasOpenPatchWave() bool        { return e.c.schedule
 func (e machineEnvironment) DescribeVM(vmID uint64) string { return e.c.describeVM(vmID) }
 
 func (e machineEnvironment) AttachHost(attached *machine.Host) machine.Workload {
-	h := &host{Host: attached}
+	h := &host{Host: attached, link: e.c.dispatcher.NewLink(attached.Name)}
 	if !h.IsAgentless() {
 		e.c.hosts[h.Name] = h
 		if !h.IsRemoved {

@@ -77,9 +77,9 @@ func (c *Core) applyCopyAction(v *vm, h *host, action ownership.Action) {
 		}
 	case ownership.Stop:
 		testhook.MarkBranch("controller.stop_superseded")
-		c.requireStop(v, h, report.GrantNumber, &record.StopRequest{Force: true})
+		v.calls.EnsureStop(&h.link, report.GrantNumber, &record.StopRequest{Force: true})
 	case ownership.Discard, ownership.Revoke:
-		c.requireRevocation(v, h, report.GrantNumber+1, action == ownership.Discard, orphanCleanupDelay)
+		v.calls.EnsureRevocation(&h.link, report.GrantNumber+1, action == ownership.Discard, orphanCleanupDelay)
 	}
 }
 

@@ -3,6 +3,8 @@ package core
 import (
 	"time"
 
+	"drainless/internal/controller/core/calls"
+
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/text"
 
@@ -116,13 +118,13 @@ func (c *Core) requestStop(v *vm) {
 // advanceStop ends the VM's copy once no attempt or cold start can create another.
 func (c *Core) advanceStop(v *vm) {
 	if report := c.getOwnerReport(v); report.GetState() == copyRunning && (v.attempt == nil || v.attempt.stored.HasArrived) {
-		k := c.requireStop(v, c.getOwner(v), v.Owner.GrantNumber, v.Stop)
-		if k.reply.GetError() != "" && !v.Stop.Force && c.clock.IsDeadlineReached(time.Unix(0, v.Stop.DeadlineUnixNs).Add(-callRetryDelay)) {
+		k := v.calls.EnsureStop(&c.getOwner(v).link, v.Owner.GrantNumber, v.Stop)
+		if k.Reply.GetError() != "" && !v.Stop.Force && c.clock.IsDeadlineReached(time.Unix(0, v.Stop.DeadlineUnixNs).Add(-calls.RetryDelay)) {
 			if v.Stop.Restart {
 				// The guest has had its power button pressed, and may only be slow.
 				v.edit().RebootDeadlineUnixNs = c.clock.Now().Add(latePowerOffTimeout).UnixNano()
 			}
-			c.withdrawStop(v, stopFailurePrefix+text.TruncateReason(k.reply.Error))
+			c.withdrawStop(v, stopFailurePrefix+text.TruncateReason(k.Reply.Error))
 			c.vmQueue.Push(v)
 		}
 	}
@@ -136,11 +138,11 @@ func (c *Core) advanceStop(v *vm) {
 	if target := v.Start.GetTarget(); target != nil {
 		h := c.getOrAddHost(target.Host)
 		if !h.hasLostBoot(target.BootId) {
-			k := c.requireRevocation(v, h, target.GrantNumber+1, false, 0)
-			if !k.hasSucceeded() {
+			k := v.calls.EnsureRevocation(&h.link, target.GrantNumber+1, false, 0)
+			if !k.HasSucceeded() {
 				return
 			}
-			if k.reply.IsGrantUnused {
+			if k.Reply.IsGrantUnused {
 				v.grants.SkipUnusedGrant(target.GrantNumber)
 			}
 		}

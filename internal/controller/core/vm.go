@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/calls"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/lifecycle"
@@ -40,7 +42,7 @@ type vm struct {
 
 	// reporters have an entry for it in host.reports, and boundHosts in host.vms.
 	reporters, boundHosts []*host
-	calls                 []*call
+	calls                 calls.Set
 	// state follows from the records. shownState also has the condition of a running guest.
 	state, shownState apiv1.VmState
 	isDeleted         bool
@@ -87,6 +89,7 @@ func (c *Core) newVM(value *record.Vm) *vm {
 
 func (c *Core) addVM(value *record.Vm) *vm {
 	v := c.newVM(value)
+	v.calls = c.dispatcher.NewSet(value.Spec.Id, waveVM{c, v})
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
 	c.indexNICs(v)
@@ -165,7 +168,7 @@ func (c *Core) reconcileVM(v *vm) {
 		}
 	}
 	c.scheduler.UpdateReadiness(&v.schedule, action == lifecycle.OfferToWave)
-	c.dropUnrequiredCalls(v)
+	v.calls.DropUnrequired()
 	c.updateIndexes(v)
 	c.scheduler.OnVMReconciled(&v.schedule)
 	c.config.Sink.Notify(Topic{VMID: v.Spec.Id})
@@ -251,15 +254,15 @@ func (c *Core) requireSegmentUpdates(v *vm, h *host) {
 	if changeCount == 0 {
 		return
 	}
-	k := c.requireCall(v, callKey{host: h, kind: callUpdateSegments, number: changeCount})
-	if k.isSent() {
+	k := v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.UpdateSegments, Number: changeCount})
+	if k.IsSent() {
 		return
 	}
-	k.session = h.session
+	k.MarkSent()
 	for _, d := range v.disks {
 		update := &nodepb.UpdateSegments{VmId: v.Spec.Id, DiskId: d.Id, Segments: c.storage.SignConfigurations(d.Disk, 2)}
 		if len(update.Segments) > 0 {
-			c.sendToHost(h, &nodepb.HostCommand{Body: &nodepb.HostCommand_UpdateSegments{UpdateSegments: update}})
+			h.link.Send(&nodepb.HostCommand{Body: &nodepb.HostCommand_UpdateSegments{UpdateSegments: update}})
 		}
 	}
 }

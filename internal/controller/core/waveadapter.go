@@ -80,21 +80,18 @@ func (e waveEnvironment) ReleaseBarrier(attempts []*wave.Attempt, pauseUnixNs in
 	for _, prepared := range attempts {
 		a := c.attempts.Get(prepared.Id)
 		a.BarrierUnixNs = pauseUnixNs
-		c.requireBarrierCall(c.vms[a.VmId], a).session = a.source.session
+		c.vms[a.VmId].ensureBarrierCall(a).MarkSent()
 		if attemptIDs[a.source] == nil {
 			sources = append(sources, a.source)
 		}
 		attemptIDs[a.source] = append(attemptIDs[a.source], a.Id)
 	}
 	for _, source := range sources {
-		c.sendToHost(source, c.newBarrierCommand(attemptIDs[source], pauseUnixNs))
+		source.link.Send(c.newBarrierCommand(attemptIDs[source], pauseUnixNs))
 	}
 }
 
-func (e waveEnvironment) NewCommandID() uint64 {
-	e.core.lastCommandID++
-	return e.core.lastCommandID
-}
+func (e waveEnvironment) NewCommandID() uint64 { return e.core.dispatcher.NewCommandID() }
 
 func (e waveEnvironment) CheckFeature(required feature.Feature, subject string) error {
 	return e.core.Features.CheckEnabled(required, subject)
@@ -136,7 +133,7 @@ func (n waveNode) GetUnfencedVMName() string {
 	}
 	return n.host.unfencedVMs[0].Spec.Name
 }
-func (n waveNode) Send(command *nodepb.HostCommand) { n.core.sendToHost(n.host, command) }
+func (n waveNode) Send(command *nodepb.HostCommand) { n.host.link.Send(command) }
 func (n waveNode) DescribeUnknownCopies() (descriptions []string) {
 	for _, vmID := range slices.Sorted(maps.Keys(n.host.reports)) {
 		if n.core.vms[vmID] == nil && hasCopy(n.host.reports[vmID]) {
