@@ -75,12 +75,6 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	return plan.View, err
 }
 
-// ListOrphanDisks implements the operator API.
-func (c *Core) ListOrphanDisks(request *apiv1.ListOrphanDisksRequest) (*apiv1.ListOrphanDisksResponse, error) {
-	views, token, err := apicall.ListPage(c.storage.ListOrphanDisks(), request.Page, "", func(view *apiv1.OrphanDisk) *apiv1.OrphanDisk { return view })
-	return &apiv1.ListOrphanDisksResponse{Disks: views, NextPageToken: token}, err
-}
-
 // AdoptDisk implements the operator API.
 func (c *Core) AdoptDisk(request *apiv1.AdoptDiskRequest) (query Query[*apiv1.Disk], err error) {
 	query = newSurveyQuery(c, request.DiskId, func(survey *segments.Survey) (*apiv1.Disk, error) {

@@ -13,8 +13,11 @@ import (
 	"drainless/internal/rpc/pki"
 )
 
+type storeService = segments.Service
+
 // storageState is the part of Core that connects disks to package segments.
 type storageState struct {
+	storeService
 	storage     *segments.Manager
 	disks       map[uint64]*disk
 	disksByName btree.Map[string, *disk]
@@ -30,6 +33,7 @@ func (c *Core) loadStores(records []record.Record) {
 		Environment: storageEnvironment{c}, Writes: c.writes, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
 		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds, MinRebalanceBytes: c.config.MinRebalanceBytes,
 	}, record.Select[*record.Store](records))
+	c.storeService = segments.NewService(c.storage, c.requests, func(s *segments.Store) { c.Machines.ApproveStore(s) })
 }
 
 // ConnectStore answers the Hello that starts session.

@@ -1,4 +1,4 @@
-package core_test
+package segments_test
 
 import (
 	"slices"
