@@ -16,8 +16,8 @@ type copysetKey [vdisk.ReplicaCount]*Store
 
 // copyset is three stores that vote together. It has no record, since it follows from the segments.
 type copyset struct {
-	stores     copysetKey
-	groupCount int
+	stores                   copysetKey
+	groupCount, segmentCount int
 }
 
 func newCopysetKey(stores ...*Store) copysetKey {
@@ -45,6 +45,7 @@ func (m *Manager) setCopyset(g *group, source, target *Store) {
 		}
 	}
 	g.copyset.groupCount++
+	g.copyset.segmentCount += g.countSegments()
 }
 
 func (m *Manager) releaseCopyset(g *group) {
@@ -52,6 +53,7 @@ func (m *Manager) releaseCopyset(g *group) {
 	if g.copyset = nil; released == nil {
 		return
 	}
+	released.segmentCount -= g.countSegments()
 	if released.groupCount--; released.groupCount == 0 {
 		delete(m.copysets, released.stores)
 		for _, s := range released.stores {
@@ -71,9 +73,11 @@ func (m *Manager) limitCopysets(members []*Store, isAllowed func(*Store) bool) [
 	}
 	var lowestLoad int64
 	var best *copyset
+	// By their load alone, three stores that are filled together would stay the best choice, and share most of their data.
+	segmentWeight := vdisk.ReplicaCount * members[0].load / int64(max(members[0].segmentCount, 1))
 	for _, candidate := range members[0].copysets {
 		a, b, c := candidate.stores[0], candidate.stores[1], candidate.stores[2]
-		if load := a.load + b.load + c.load; (best == nil || load < lowestLoad) && !a.sharesDomain(b) && !a.sharesDomain(c) && !b.sharesDomain(c) &&
+		if load := a.load + b.load + c.load + segmentWeight*int64(candidate.segmentCount); (best == nil || load < lowestLoad) && !a.sharesDomain(b) && !a.sharesDomain(c) && !b.sharesDomain(c) &&
 			!slices.ContainsFunc(candidate.stores[:], func(s *Store) bool { return !s.isOrdered || !m.isPreferredTarget(s) || !isAllowed(s) }) {
 			best, lowestLoad = candidate, load
 		}

@@ -133,6 +133,7 @@ func (m *Manager) addSharedSegment(g *group, id segmentID) {
 	if g.sharing.hashSum += id.getName().computeHash(); g.disk == nil {
 		g.segmentID = id
 	}
+	g.copyset.segmentCount++
 	m.addSegmentCounts(g, 1)
 }
 
@@ -169,6 +170,7 @@ func (m *Manager) splitSegment(id segmentID) *group {
 	g := &group{Segment: shared.Segment, segmentID: id, isDegraded: shared.isDegraded, isWaiting: shared.isWaiting, hasCheckedVoters: shared.hasCheckedVoters}
 	id.getState().liveBytes, id.getState().hasLiveBytes = id.getLiveBytes(), true
 	id.disk.groups[id.index], m.unsharedGroups[g] = g, true
+	shared.copyset.segmentCount--
 	shared.sharing.hashSum -= id.getName().computeHash()
 	for slot := range g.getVoters() {
 		m.linkReplica(g, slot, shared.replicas[slot].replicaState)

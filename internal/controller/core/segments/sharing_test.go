@@ -2,6 +2,7 @@ package segments_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
@@ -72,19 +74,26 @@ func TestSharedGroupHidesNoReport(t *testing.T) {
 	}
 }
 
-// countCopysets returns the number of distinct sets of voters that each store node is in.
-func countCopysets(c *coretest.Cluster) map[string]int {
-	counts, isCounted := map[string]int{}, map[string]bool{}
+// countSegments returns the number of segments of each set of voters.
+func countSegments(c *coretest.Cluster) map[[3]string]int {
+	counts := map[[3]string]int{}
 	for _, value := range c.DecodeRecords() {
 		disk, _ := value.(*record.Disk)
 		for _, segment := range disk.GetSegments() {
-			names := []string{segment.Members[0].Store, segment.Members[1].Store, segment.Members[2].Store}
-			if slices.Sort(names); !isCounted[fmt.Sprint(names)] {
-				isCounted[fmt.Sprint(names)] = true
-				for _, name := range names {
-					counts[name]++
-				}
-			}
+			names := [3]string{segment.Members[0].Store, segment.Members[1].Store, segment.Members[2].Store}
+			slices.Sort(names[:])
+			counts[names]++
+		}
+	}
+	return counts
+}
+
+// countCopysets returns the number of distinct sets of voters that each store node is in.
+func countCopysets(c *coretest.Cluster) map[string]int {
+	counts := map[string]int{}
+	for names := range countSegments(c) {
+		for _, name := range names {
+			counts[name]++
 		}
 	}
 	return counts
@@ -105,9 +114,35 @@ func TestCopysetsStayBoundedThroughARebuild(t *testing.T) {
 		}
 	}
 	requireBounds(105)
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(countSegments(c)))), 6, "one node rebuilds a whole copyset")
 	c.Stores[0].Kill()
 	c.Sleep(coretest.StoreDeadAfter)
 	c.WaitForRedundancy()
 	require.NotContains(t, countCopysets(c), c.Stores[0].Name)
 	requireBounds(115)
+}
+
+func TestRackIsRebuiltAcrossAFailover(t *testing.T) {
+	const storeCount, rackCount = 36, 6
+	c := coretest.NewCluster(t, 1, 1, 0)
+	for index := range storeCount {
+		c.Stores = append(c.Stores, c.World.AddStore(fmt.Sprint("store-", index), fmt.Sprint("rack-", index%rackCount)))
+	}
+	c.Sleep(time.Second)
+	for index := range 100 {
+		c.CreateDisk(fmt.Sprint("disk-", index), 4<<40)
+	}
+	c.WaitForRedundancy()
+	for index := 0; index < storeCount; index += rackCount {
+		c.Stores[index].Kill()
+		coretest.MustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: c.Stores[index].Name})
+	}
+	c.Sleep(time.Second)
+	require.NotZero(t, c.Term.Core.GetClusterStatus().DegradedSegmentCount)
+	c.RestartController(0)
+	c.Sleep(time.Second)
+	c.WaitForRedundancy()
+	copysetCounts := countCopysets(c)
+	require.Len(t, copysetCounts, storeCount-storeCount/rackCount)
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(copysetCounts))), 140)
 }
