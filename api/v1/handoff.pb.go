@@ -506,6 +506,8 @@ type AttemptMetrics struct {
 	BystanderImpact *BystanderImpact `protobuf:"bytes,43,opt,name=bystander_impact,json=bystanderImpact,proto3" json:"bystander_impact,omitempty"`
 	// The memory that was dirty after the first round, over that round's duration.
 	DirtyBytesPerSecond uint64 `protobuf:"varint,44,opt,name=dirty_bytes_per_second,json=dirtyBytesPerSecond,proto3" json:"dirty_bytes_per_second,omitempty"`
+	// From the start of the first round until the destination had loaded it.
+	FirstRoundNs int64 `protobuf:"varint,46,opt,name=first_round_ns,json=firstRoundNs,proto3" json:"first_round_ns,omitempty"`
 	// Until the pause, and from the attempt's first second on.
 	Progress      *PrecopyProgress `protobuf:"bytes,45,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -685,6 +687,13 @@ func (x *AttemptMetrics) GetBystanderImpact() *BystanderImpact {
 func (x *AttemptMetrics) GetDirtyBytesPerSecond() uint64 {
 	if x != nil {
 		return x.DirtyBytesPerSecond
+	}
+	return 0
+}
+
+func (x *AttemptMetrics) GetFirstRoundNs() int64 {
+	if x != nil {
+		return x.FirstRoundNs
 	}
 	return 0
 }
@@ -1026,7 +1035,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\x12<\n" +
 	"\ffailure_side\x18\n" +
 	" \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\x120\n" +
-	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xbd\a\n" +
+	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xe3\a\n" +
 	"\x0eAttemptMetrics\x12\"\n" +
 	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
 	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
@@ -1052,7 +1061,8 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"selfStopNs\x12!\n" +
 	"\fthrottled_ns\x18* \x01(\x03R\vthrottledNs\x12H\n" +
 	"\x10bystander_impact\x18+ \x01(\v2\x1d.drainless.v1.BystanderImpactR\x0fbystanderImpact\x123\n" +
-	"\x16dirty_bytes_per_second\x18, \x01(\x04R\x13dirtyBytesPerSecond\x129\n" +
+	"\x16dirty_bytes_per_second\x18, \x01(\x04R\x13dirtyBytesPerSecond\x12$\n" +
+	"\x0efirst_round_ns\x18. \x01(\x03R\ffirstRoundNs\x129\n" +
 	"\bprogress\x18- \x01(\v2\x1d.drainless.v1.PrecopyProgressR\bprogress\"\xfb\x01\n" +
 	"\x0fPrecopyProgress\x12!\n" +
 	"\fround_number\x18\x01 \x01(\rR\vroundNumber\x12'\n" +

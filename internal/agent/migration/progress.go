@@ -14,13 +14,17 @@ type round struct {
 	// The round has to send sizeBytes, and began when the attempt had sent startBytes.
 	sizeBytes, startBytes uint64
 	dirtyBytesPerSecond   uint64
+	startTime             time.Time
 }
 
 // BeginRound implements vmm.Stream.
 func (t *Transfer) BeginRound(remainingBytes, dirtyBytesPerSecond uint64) {
 	var current round
 	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
-		current = round{number: t.round.number + 1, sizeBytes: remainingBytes, startBytes: metrics.SentBytes, dirtyBytesPerSecond: dirtyBytesPerSecond}
+		current = round{
+			number: t.round.number + 1, sizeBytes: remainingBytes, startBytes: metrics.SentBytes,
+			dirtyBytesPerSecond: dirtyBytesPerSecond, startTime: t.config.Scheduler.Now(),
+		}
 		if t.round = current; current.number == 2 {
 			metrics.DirtyBytesPerSecond = dirtyBytesPerSecond
 		}

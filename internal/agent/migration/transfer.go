@@ -267,7 +267,9 @@ func (t *Transfer) ReportRound() {
 	var isFirst bool
 	t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
 		metrics.PrecopyRoundCount++
-		isFirst = metrics.PrecopyRoundCount == 1
+		if isFirst = metrics.PrecopyRoundCount == 1; t.round.number == 1 {
+			metrics.FirstRoundNs = int64(t.config.Scheduler.Now().Sub(t.round.startTime))
+		}
 	})
 	if isFirst {
 		t.config.Scheduler.RunCallback(func() { t.config.Machine.ReportProgress(t.attemptID) })
