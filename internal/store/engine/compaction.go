@@ -263,12 +263,13 @@ func (e *Engine) relocatePage(records []byte, page uint32, to location) []byte {
 	e.files.releasePage(from, owner)
 	s, block := e.index.resolveOwner(owner)
 	previousBytes := len(records)
-	if e.index.moveEntries(s, block, from, to) {
+	switch {
+	case e.index.moveEntries(s, block, from, to):
 		records = appendMoveRecord(records, s.key, block, from, to)
-	} else if e.index.movePaged(s, block, to) {
+	case e.index.movePaged(s, block, to):
 		// A merge releases the pages of dropped versions first, so this one is the paged version.
 		records = appendPagedMoveRecord(records, s.key, block, to)
-	} else {
+	default:
 		return records
 	}
 	if e.files.claimLocation(to, owner); s.isDeleted {

@@ -105,14 +105,28 @@ func checkRandomDamage(t *testing.T, seed uint64) (lossCount int) {
 		require.NoError(t, err, "seed %d", seed)
 		hasLoss := e.GetNodeState().Incarnation != r.engine.GetNodeState().Incarnation
 		lossCount += int(encodeBool(hasLoss))
-		runUntilIdle(t, e)
-		requireAccounting(t, e)
+		// Damage to only the index pages of a chunk is admitted by refusing its reads.
+		for _, key := range e.ListSegments() {
+			for _, block := range r.blocks {
+				e.Read(key, block, make([]Block, 1), nil)
+			}
+		}
+		hasUnreadableChunk := len(e.ListUnreadableChunks()) > 0
+		if hasUnreadableChunk {
+			maintainDespiteIndexErrors(t, e)
+		} else {
+			runUntilIdle(t, e)
+			requireAccounting(t, e)
+		}
 		e = reopenWithoutLoss(t, damaged)
 		for key, s := range r.model {
 			for _, block := range r.blocks {
 				blocks, data := make([]Block, 1), make([]byte, pageBytes)
 				e.Read(key, block, blocks, data)
 				require.True(t, blocks[0].State != BlockData || slices.Equal(data, newBlockData(key, block, blocks[0].Version)), "seed %d", seed)
+				if hasUnreadableChunk && blocks[0].State == BlockUnavailable {
+					continue
+				}
 				require.True(t, hasLoss || blocks[0].Version == findHighest(block, s.settled, s.unsettled).version, "seed %d", seed)
 			}
 		}

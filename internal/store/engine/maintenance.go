@@ -39,11 +39,10 @@ const (
 // maintenance is the state of checkpointing and compaction. It is guarded by
 // the engine's mutex, except where noted.
 type maintenance struct {
-	// superblockFile, its first write error and olderCopy, the index of the copy to
-	// replace next, are guarded by superblockMutex. A change of superblock needs both mutexes.
-	superblockFile  File
-	superblockError error
-	olderCopy       int
+	// superblockFile and olderCopy, the index of the copy to
+	// replace next, are guarded by superblockMutex.
+	superblockFile File
+	olderCopy      int
 	// superblock is the newer copy. The other differs at most in confirmedCommit,
 	// which is at least olderConfirmedCommit.
 	superblock           superblock

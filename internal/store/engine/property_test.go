@@ -182,7 +182,7 @@ func (r *crashRun) interleaveOperations() {
 		r.mutate()
 	}
 	r.beginRead()
-	r.engine.ListSettled(SegmentKey{}, r.random.Uint32N(4))
+	_, _ = r.engine.ListSettled(SegmentKey{}, r.random.Uint32N(4)) // An injected fault may fail it.
 	if r.random.IntN(2) == 0 {
 		r.durablePosition, _ = r.engine.Commit() // The next one fails too.
 	}
