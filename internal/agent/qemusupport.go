@@ -18,7 +18,7 @@ import (
 const (
 	// qemuPollInterval is how soon the agent notices that a package upgrade has replaced QEMU's files.
 	qemuPollInterval = 2 * time.Second
-	// qemuProbeInterval bounds the age of a report otherwise, and qemuRetryInterval that of a failed probe.
+	// qemuProbeInterval bounds the age of a report otherwise, and qemuRetryInterval that of a first failed probe, after which it doubles.
 	qemuProbeInterval = 10 * time.Minute
 	qemuRetryInterval = 30 * time.Second
 )
@@ -54,9 +54,12 @@ func (a *agent) watchQEMUSupport(session *controlSession) {
 func (a *agent) pollQEMUSupport() {
 	var probedFiles string
 	var nextProbeTime time.Time
+	interval := qemuRetryInterval
 	for ; ; time.Sleep(qemuPollInterval) {
 		if files := qemu.DescribeFiles(a.config.QEMU); files != probedFiles || time.Now().After(nextProbeTime) {
-			interval := qemuRetryInterval
+			if interval = min(2*interval, qemuProbeInterval); files != probedFiles {
+				interval = qemuRetryInterval
+			}
 			if a.refreshQEMUSupport(context.Background()) {
 				interval = qemuProbeInterval
 			}

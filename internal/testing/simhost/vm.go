@@ -135,11 +135,12 @@ func (v *hostVM) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Mess
 		}
 		created.grants = append(created.grants, grant)
 	}
-	if h.FailsLaunches {
+	switch {
+	case h.FailsLaunches:
 		err = errors.New("the VMM could not be launched")
-	} else if h.LaunchError != nil {
+	case h.LaunchError != nil:
 		err = h.LaunchError
-	} else {
+	default:
 		err = h.launchMachine(assignment.Spec, prepare != nil)
 	}
 	v.Schedule(0, func() { done(err) })

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/text"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
@@ -119,12 +120,7 @@ func (h *Host) IsOutOfService() bool {
 
 // HasLabels reports whether the host has every one of labels.
 func (h *Host) HasLabels(labels map[string]string) bool {
-	for key, expected := range labels {
-		if value, ok := h.Labels[key]; !ok || value != expected {
-			return false
-		}
-	}
-	return true
+	return apiv1.HasLabels(h.Labels, labels)
 }
 
 // standsForMachine is false if another agent runs on the host's machine. The host is then a former name,
