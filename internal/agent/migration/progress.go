@@ -6,7 +6,11 @@ import (
 	apiv1 "drainless/api/v1"
 )
 
-const progressInterval = time.Second
+const (
+	progressInterval = time.Second
+	// A guest of up to minReportedMemoryBytes reports only when it is throttled. In a storm, thousands of them mostly wait.
+	minReportedMemoryBytes = 16 << 20
+)
 
 // round is the current pre-copy round.
 type round struct {
@@ -39,15 +43,18 @@ func (t *Transfer) scheduleProgress(sentBytes uint64) {
 	scheduler := t.config.Scheduler
 	startTime := scheduler.Now()
 	scheduler.Schedule(progressInterval, func() {
-		isCopying := false
+		var isCopying, isReported bool
 		t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
 			if isCopying = t.ctx.Err() == nil && metrics.PauseStartUnixNs == 0; isCopying {
 				bytesPerSecond := float64(metrics.SentBytes-sentBytes) / scheduler.Now().Sub(startTime).Seconds()
 				metrics.Progress, sentBytes = t.round.buildProgress(metrics.SentBytes, uint64(bytesPerSecond), t.throttle), metrics.SentBytes
+				isReported = t.config.Command.Assignment.Spec.MemoryBytes > minReportedMemoryBytes || t.throttle > 0
 			}
 		})
-		if isCopying {
+		if isReported {
 			t.config.Machine.ReportProgress(t.attemptID)
+		}
+		if isCopying {
 			t.scheduleProgress(sentBytes)
 		}
 	})

@@ -15,7 +15,7 @@ import (
 
 const (
 	// minWindowBytes per round trip is the rate that pre-copy keeps under any other load.
-	minWindowBytes = 256 << 10
+	minWindowBytes = 512 << 10
 	// queueTime is the delay that pre-copy may add to the link, and up to maxJitterTime more where round trips vary.
 	queueTime     = 3 * time.Millisecond
 	maxJitterTime = 6 * time.Millisecond

@@ -32,7 +32,7 @@ const (
 	maxPauseBytesPerSecond = 1 << 30
 	// A guest is throttled as far as its rounds need to send at most maxSentFactor times its memory.
 	// Only rounds of a forecastDivisor-th of the memory are long enough to forecast that.
-	maxSentFactor   = 2.2
+	maxSentFactor   = 2
 	forecastDivisor = 8
 	// A throttled guest's disk reads may use at least this share of the link.
 	minReadShare = 0.05
@@ -46,6 +46,8 @@ type convergence struct {
 	// budget is the time that the last pages may take.
 	budget      time.Duration
 	memoryBytes uint64
+	// isCollectedLate is true if a round also sends what is dirtied ahead of its position.
+	isCollectedLate bool
 	// throttleLimit is the operator's bound on throttle. cannotConverge is set once it is too low.
 	throttleLimit  float64
 	cannotConverge bool
@@ -104,7 +106,7 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 	case !fitsBudget && c.cleanShare < 0.5 && c.throttle < c.throttleLimit:
 		// Each round spent on confirming this would send most of the memory again.
 		c.raiseThrottle(max(minThrottleFactor, c.cleanShare), dirtyBytes)
-	case !fitsBudget && c.throttle == 0 && c.throttleLimit > 0 && c.getForecastFactor() < 1:
+	case !fitsBudget && c.throttle < c.throttleLimit && (c.throttle == 0 || c.isCollectedLate) && c.getForecastFactor() < 1:
 		c.raiseThrottle(max(minThrottleFactor, c.getForecastFactor()), dirtyBytes)
 	case c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes):
 		c.restartStallCount(dirtyBytes)
@@ -132,7 +134,11 @@ func (c *convergence) getForecastFactor() float64 {
 		return 1
 	}
 	allowedBytes := max(maxSentFactor*float64(c.memoryBytes)-c.totalBytes, c.roundBytes/forecastDivisor)
-	return allowedBytes / (c.roundBytes + allowedBytes) * c.roundBytes / c.leftBytes
+	divisor := c.roundBytes + allowedBytes
+	if c.isCollectedLate { // Each round then sends what it finds dirty, and as much again as it leaves.
+		divisor += allowedBytes
+	}
+	return allowedBytes / divisor * c.roundBytes / c.leftBytes
 }
 
 // getReadLimit returns the bytes per second that a throttled guest may read from its

@@ -101,3 +101,24 @@ func TestGuestNearTheLinkRateIsThrottledInsteadOfSentOften(t *testing.T) {
 		require.Less(t, sentBytes, 2.6*(1<<30), "at %v of the link's rate", share)
 	}
 }
+
+func TestForecastHoldsWhenLaterRoundsAreSlower(t *testing.T) {
+	const memoryBytes = 512 << 20
+	for _, dirtyShare := range []float64{0.5, 0.7, 0.9, 1.1, 1.5} {
+		policy := newConvergence(10*time.Millisecond, memoryBytes)
+		policy.isCollectedLate = true
+		// A round leaves half of what is dirtied meanwhile, and sends the other half.
+		roundBytes, leftShare, sentBytes := float64(memoryBytes), dirtyShare/2, 0.0
+		for {
+			sentBytes += roundBytes
+			policy.recordRound(uint64(roundBytes), uint64(leftShare*roundBytes), time.Time{}, time.Duration(roundBytes/testLinkBytesPerSecond*float64(time.Second)))
+			leftBytes := leftShare * roundBytes
+			if policy.shouldPause(uint64(leftBytes), false) {
+				break
+			}
+			leftShare = 1.4 * dirtyShare / 2 * (1 - policy.throttle) // Scattered pages are slower.
+			roundBytes = min(memoryBytes, leftBytes/(1-leftShare))
+		}
+		require.Less(t, sentBytes, 2.6*memoryBytes, "at %v of the link's rate", dirtyShare)
+	}
+}

@@ -44,6 +44,9 @@ func NewCopier(memory Memory, stream vmm.Stream, memoryBytes uint64, budget time
 	return &Copier{memory: memory, stream: stream, policy: policy, remainingBytes: memoryBytes}
 }
 
+// SetCollectedLate declares that Memory.SendRound collects each page's dirty bit just before it copies the page, not at its start.
+func (c *Copier) SetCollectedLate() { c.policy.isCollectedLate = true }
+
 // SendRound returns once the destination has applied the round, so that no
 // pre-copy data is queued ahead of the pause.
 func (c *Copier) SendRound(ctx context.Context) error {

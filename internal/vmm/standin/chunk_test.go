@@ -55,11 +55,13 @@ func TestChunkLoaderRefusesInvalidChunks(t *testing.T) {
 func FuzzChunkLoader(f *testing.F) {
 	f.Add(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes}, 1))
 	f.Add(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, isFinal: true}))
+	const dataKind = 1 // Of package pages.
+	f.Add(append([]byte{pagesChunkVersion, dataKind, 1, 0, 2, 0, 0, 0}, bytes.Repeat([]byte{7}, spec.PageBytes)...))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		loader := newChunkLoader(make([]byte, chunkTestBytes))
 		if loader.load(chunk, 0) != nil {
 			require.Equal(t, newChunkLoader(make([]byte, chunkTestBytes)), loader)
-		} else if len(chunk) > spec.PageBytes && chunk[0] == spec.LayoutVersion {
+		} else if len(chunk) > spec.PageBytes && (chunk[0] == spec.LayoutVersion || chunk[1] == dataKind) {
 			require.True(t, bytes.Contains(loader.memory, chunk[len(chunk)-spec.PageBytes:]))
 		}
 	})

@@ -20,6 +20,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		return err
 	}
 	copier := precopy.NewCopier(o, stream, options.MemoryBytes, options.MaxPause/pauseBudgetDivisor)
+	copier.SetCollectedLate()
 	if err := stream.SendBulk(func() error { return copier.SendRound(ctx) }); err != nil {
 		return err
 	}
