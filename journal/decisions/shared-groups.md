@@ -21,7 +21,7 @@ All figures are single runs on a machine with a load average of 30 to 170, with 
 | Comparing a Hello by its sum | 1.3 to 2.1 s instead of 8.9 s for 2.1 million reports, for 37 MiB of retained sizes |
 | All of it, with the gateways' compact reports, on real controllers | A leader of 681 MiB and 106 MiB of etcd at 2,000 hosts |
 
-The gateways' reports and the single state of a stopped disk were not measured by themselves.
+In that run pre-copies resumed 3.4 and 4.0 s after two kills of the leader. The gateways' reports and the single state of a stopped disk were not measured by themselves.
 
 ## What went wrong
 

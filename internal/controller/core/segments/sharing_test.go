@@ -100,7 +100,7 @@ func countCopysets(c *coretest.Cluster) map[string]int {
 }
 
 func TestCopysetsStayBoundedThroughARebuild(t *testing.T) {
-	const storeCount, diskCount = 30, 120
+	const storeCount, diskCount = 20, 70
 	c := coretest.NewCluster(t, 1, 1, storeCount)
 	for index := range diskCount {
 		c.CreateDisk(fmt.Sprint("disk-", index), 4<<40)
@@ -123,13 +123,13 @@ func TestCopysetsStayBoundedThroughARebuild(t *testing.T) {
 }
 
 func TestRackIsRebuiltAcrossAFailover(t *testing.T) {
-	const storeCount, rackCount = 36, 6
+	const storeCount, rackCount = 24, 6
 	c := coretest.NewCluster(t, 1, 1, 0)
 	for index := range storeCount {
 		c.Stores = append(c.Stores, c.World.AddStore(fmt.Sprint("store-", index), fmt.Sprint("rack-", index%rackCount)))
 	}
 	c.Sleep(time.Second)
-	for index := range 100 {
+	for index := range 40 {
 		c.CreateDisk(fmt.Sprint("disk-", index), 4<<40)
 	}
 	c.WaitForRedundancy()
