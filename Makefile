@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-race test-qemu test-systemd simulate lint model generate clean
+.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-race test-qemu test-kvm test-systemd simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath $(BUILD_FLAGS) -o bin/ ./cmd/...
@@ -42,6 +42,13 @@ test-qemu: real-guest
 	test/qemu/install.sh bookworm bin/qemu/7.2
 	test/qemu/install.sh trixie bin/qemu/10.0
 	$(GO) test -tags qemu -count 1 -timeout 180m -parallel $$((($$(nproc) + 3) / 4)) -v ./test/qemu $(QEMU_TEST_FLAGS)
+
+# Linux under KVM, in emulated hosts where /dev/kvm cannot boot it. Needs root; KVM_TEST_FLAGS='-short -qemu-versions 11.1' is the short form.
+test-kvm: real-guest
+	test/qemu/install.sh bookworm bin/qemu/7.2
+	test/qemu/install.sh trixie bin/qemu/10.0
+	test/qemu/testhost/build.sh bin/kvm-host
+	$(GO) test -tags qemu -count 1 -timeout 180m -parallel $$((($$(nproc) + 3) / 4)) -v -run LinuxUnderKVM ./test/qemu -kvm-host-directory ../../bin/kvm-host -wait-timeout 10m $(KVM_TEST_FLAGS)
 
 # The package and its units under systemd, in namespaces. Needs root, systemd and dpkg.
 test-systemd:

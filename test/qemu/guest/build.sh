@@ -38,6 +38,7 @@ mkdir -p initrd/{bin,modules}
 cp "$packages/bin/busybox" initrd/bin/
 gcc -O2 -Wall -Werror -static -s -o initrd/bin/echoserver "$source_directory/echoserver.c"
 gcc -O2 -Wall -Werror -D_GNU_SOURCE -static -s -o initrd/bin/benchguest "$source_directory"/benchguest/*.c
+gcc -O2 -Wall -Werror -D_GNU_SOURCE -pthread -static -s -o initrd/bin/verifier "$source_directory/verifier.c"
 install -m 755 "$source_directory/benchdatabase" initrd/bin/
 install -m 755 "$source_directory/init" initrd/init
 install -m 755 "$source_directory/workload" initrd/bin/workload
