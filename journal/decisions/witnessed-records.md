@@ -30,7 +30,7 @@ A leader guessed whether its records were current. It listened to the nodes for 
 | A restored attempt that had long ended waited for a grant. Its VM showed as `running` without a guest, and the attempt's reason hid the remedy. 13 of 3,000 seeds | An attempt that its source can no longer start ends without a grant. |
 | A snapshot from before the first witnesses opens at once | Not fixable without a timer: such records name nobody to ask. They delay their answers like empty ones, and close at the first store node's report. |
 | Two witnesses lose their data while a third is joining | It needs a confirmation, since neither has saved the change. |
-| A confirmation without any witness of an earlier snapshot, which is then put back | The known limit, once in 13,000 seeds. `--restore-from` still reveals it. |
+| A confirmation without any witness of an earlier snapshot, which is then put back | The known limit, once in 19,000 seeds. `--restore-from` still reveals it. |
 | The timeout of a witness on another machine released nothing until the next commit | The tracker checks it at each tick. |
 
 ## Cost
