@@ -27,6 +27,14 @@ Two runs on shaped links with real processes timed out, on a machine with a load
 They did show the minimum at work. With the link apparently saturated by the disks' backlog, the first minimum of 256 KiB gave four attempts 11 MB/s together, and their guests were throttled by 95%.
 The minimum is therefore 512 KiB, which is 4 ms of such a link.
 
+## A wrong guess: that the window never binds on a free link
+
+On 32 idle vCPUs the first version held an 8 GiB guest's first round to 2.4 to 2.8 GiB/s, at 1.2 CPU-seconds per GiB on each side, so only three CPUs of each were busy.
+A goroutine dump on the busy machine had 14 of 16 channels waiting for the window. Bytes also stay unacknowledged while a receiver allocates or waits for a CPU, and the rule took that for a queue.
+
+A queue delays every chunk, and a slow receiver only some. So the window now doubles after any interval in which one full chunk was acknowledged within 1 ms, and otherwise falls by at most half.
+A link of 1 Gbit/s cannot give that evidence. In a simulation with late acknowledgements, the rate rose from 1.3 to over 1.9 of 2.1 GB/s; the doubling alone gave 1.8.
+
 ## What it costs
 
 - One `getsockopt` per chunk, and a poll every 0.5 ms while the window is full.

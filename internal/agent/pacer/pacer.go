@@ -19,6 +19,11 @@ const (
 	// queueTime is the delay that pre-copy may add to the link, and up to maxJitterTime more where round trips vary.
 	queueTime     = 3 * time.Millisecond
 	maxJitterTime = 6 * time.Millisecond
+	// A write of minProbeBytes that is acknowledged within freeLinkTime proves that the link has no queue. The other
+	// writes then wait for a CPU of either host, which a small window cannot help, so it doubles up to maxFreeWindowBytes.
+	minProbeBytes      = 240 << 10
+	freeLinkTime       = time.Millisecond
+	maxFreeWindowBytes = 64 << 20
 	// The kernel signals no acknowledgement, so a full window is read again periodically.
 	pollInterval    = 500 * time.Microsecond
 	minRateInterval = 5 * time.Millisecond
@@ -52,9 +57,10 @@ type Pacer struct {
 	pollTime  time.Time
 
 	bytesPerSecond float64
-	// deliveredBytes, and the highest roundTrip and jitter, have been seen since rateTime.
+	// deliveredBytes, the highest roundTrip and jitter, and isLinkFree have been seen since rateTime.
 	deliveredBytes    uint64
 	roundTrip, jitter time.Duration
+	isLinkFree        bool
 	rateTime          time.Time
 	windowBytes       int
 }
@@ -96,6 +102,9 @@ type Connection struct {
 	writeBytes              int
 	isWriting, isActive     bool
 	writeTime, progressTime time.Time
+	// The last large write ended at probeTime, and is delivered once probeEndBytes are acknowledged.
+	probeTime     time.Time
+	probeEndBytes uint64
 }
 
 // AddConnection returns a connection whose Status readStatus returns without blocking.
@@ -128,7 +137,12 @@ func (c *Connection) EndWrite() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	c.isWriting = false
-	p.updateStatus(c, time.Now())
+	// OutstandingBytes omits what exceeds the receiver's window, and the last segment.
+	now, minEndBytes := time.Now(), c.status.AcknowledgedBytes+uint64(c.writeBytes)*3/4
+	if p.updateStatus(c, now); c.writeBytes >= minProbeBytes {
+		c.probeTime, c.probeEndBytes = now, max(minEndBytes, c.status.AcknowledgedBytes+uint64(c.status.OutstandingBytes))
+		p.checkProbe(c, now)
+	}
 	p.admitWaiters()
 }
 
@@ -139,6 +153,11 @@ func (p *Pacer) updateStatus(c *Connection, now time.Time) {
 		p.roundTrip, p.jitter, c.progressTime = max(p.roundTrip, status.MinRoundTrip), max(p.jitter, status.Jitter), now
 	}
 	c.status = status
+	p.checkProbe(c, now)
+}
+
+func (p *Pacer) checkProbe(c *Connection, now time.Time) {
+	p.isLinkFree = p.isLinkFree || c.status.AcknowledgedBytes >= c.probeEndBytes && now.Sub(c.probeTime) < freeLinkTime
 }
 
 // pollConnections reads every active connection, and resizes the window once per interval.
@@ -152,8 +171,12 @@ func (p *Pacer) pollConnections(now time.Time) {
 	if elapsed := now.Sub(p.rateTime); elapsed >= max(minRateInterval, 2*p.roundTrip) && p.deliveredBytes > 0 {
 		p.bytesPerSecond = (p.bytesPerSecond + float64(p.deliveredBytes)/elapsed.Seconds()) / 2
 		windowTime := 2*p.roundTrip + queueTime + min(2*p.jitter, maxJitterTime)
-		p.windowBytes = max(minWindowBytes, int(p.bytesPerSecond*windowTime.Seconds()))
-		p.deliveredBytes, p.roundTrip, p.jitter, p.rateTime = 0, 0, 0, now
+		leastBytes := max(minWindowBytes, p.windowBytes/2)
+		if p.isLinkFree {
+			leastBytes = min(2*p.windowBytes, maxFreeWindowBytes)
+		}
+		p.windowBytes = max(leastBytes, int(p.bytesPerSecond*windowTime.Seconds()))
+		p.deliveredBytes, p.roundTrip, p.jitter, p.isLinkFree, p.rateTime = 0, 0, 0, false, now
 	}
 }
 

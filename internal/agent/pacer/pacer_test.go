@@ -12,15 +12,18 @@ import (
 )
 
 const (
-	chunkBytes    = 256 << 10
-	gigabitRate   = 125e6
-	simulatedTime = 3 * time.Second
+	chunkBytes     = 256 << 10
+	encryptionTime = 250 * time.Microsecond
+	gigabitRate    = 125e6
+	simulatedTime  = 3 * time.Second
 )
 
 // simulatedLink is a first-in, first-out queue with a fixed rate.
 type simulatedLink struct {
 	bytesPerSecond    float64
 	roundTrip, jitter time.Duration
+	// receiverDelay holds back the acknowledgements of a connection for a part of the time, as an allocation does.
+	receiverDelay time.Duration
 
 	mutex    sync.Mutex
 	idleTime time.Time
@@ -56,10 +59,16 @@ func (l *simulatedLink) sendChunks(ctx context.Context, flow *Flow) (sentBytes i
 		}
 		mutex.Lock()
 		delay := l.roundTrip + time.Duration(random.Int64N(int64(l.jitter)+1))
+		if l.receiverDelay > 0 && random.IntN(8) == 0 {
+			delay += l.receiverDelay
+		}
 		for range chunkBytes / segmentBytes {
 			acknowledgementTimes = append(acknowledgementTimes, l.enqueue(segmentBytes).Add(delay))
 		}
 		mutex.Unlock()
+		if l.receiverDelay > 0 {
+			time.Sleep(encryptionTime)
+		}
 		connection.EndWrite()
 	}
 }
@@ -140,5 +149,13 @@ func TestUnreachablePeerDelaysNoOtherFlowForLong(t *testing.T) {
 			go pacer.NewFlow(8<<30).AddConnection(func() Status { return Status{OutstandingBytes: chunkBytes / 4} }).BeginWrite(ctx, chunkBytes)
 		}
 		require.Greater(t, (&simulatedLink{bytesPerSecond: gigabitRate}).runFlows(ctx, pacer.NewFlow(1<<30))[0], 0.7*gigabitRate)
+	})
+}
+
+func TestSlowAcknowledgementsOnAFreeLinkDoNotLimitTheRate(t *testing.T) {
+	simulate(t, func(t *testing.T, ctx context.Context, pacer *Pacer) {
+		link := &simulatedLink{bytesPerSecond: 400 * gigabitRate, roundTrip: 50 * time.Microsecond, receiverDelay: 4 * time.Millisecond}
+		rates := link.runFlows(ctx, pacer.NewFlow(1<<40), pacer.NewFlow(1<<40))
+		require.Greater(t, rates[0]+rates[1], 0.9*2*chunkBytes/encryptionTime.Seconds())
 	})
 }
