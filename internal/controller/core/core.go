@@ -11,7 +11,7 @@
 //   - A command follows the write of every record that justifies it.
 //   - Each write is one atomic group, and every prefix of the writes is a valid state.
 //   - A VM's owner changes only as package ownership decides, or when it reports its copy's end.
-//   - A record field that the hosts will report again may change without a write.
+//   - The progress of an open attempt, which its hosts will report again, may change without a write.
 package core
 
 import (

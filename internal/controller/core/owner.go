@@ -102,12 +102,13 @@ func (c *Core) getOwnerReport(v *vm) *nodepb.CopyReport {
 func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 	v.grants.ApplyReportedNumber(report.GrantNumber)
 	delete(v.claims, h)
-	v.Owner = ownership.Host{Host: h.GetRecord(), Report: report}.GetHolder()
-	v.IsActive, v.IsLost, v.Reason = true, false, ""
-	v.FailedAttemptCount, v.FailedDestinations, v.retryTime = 0, nil, time.Time{}
+	edited := v.edit()
+	edited.Owner = ownership.Host{Host: h.GetRecord(), Report: report}.GetHolder()
+	edited.IsActive, edited.IsLost, edited.Reason, edited.FailedAttemptCount, v.retryTime = true, false, "", 0, time.Time{}
+	v.schedule.ClearFailedDestinations()
 	switch a := v.attempt; {
 	case a != nil && a.Id == report.AttemptId:
-		a.stored.HasArrived = true
+		a.edit().HasArrived = true
 	case v.Start.GetTarget().GetAttemptId() == report.AttemptId:
 		v.edit().Start, v.edit().StopFailure, v.edit().RebootDeadlineUnixNs = nil, "", 0
 	default:
@@ -119,12 +120,9 @@ func (c *Core) setOwner(v *vm, h *host, report *nodepb.CopyReport) {
 	c.saveUEFIVariables(v, h, report)
 }
 
-// endOwner records that the owner's copy is gone. An open attempt writes the VM when it closes.
+// endOwner records that the owner's copy is gone.
 func (c *Core) endOwner(v *vm, reason string, isLost bool) {
-	stored := v.Vm
-	if v.attempt == nil {
-		stored = v.edit()
-	}
+	stored := v.edit()
 	stored.IsActive, stored.IsLost, stored.Reason = false, isLost, reason
 	v.grants.QueueEarlySurveys()
 	if v.attempt == nil {

@@ -4,8 +4,8 @@ import (
 	"drainless/internal/controller/record"
 )
 
-// saveCounterparts keeps a VM and its open attempt in one group. Reports change both without
-// a write, so either alone would reach etcd with fields that contradict the other's.
+// saveCounterparts keeps a VM and its open attempt in one group. Reports change the attempt
+// without a write, so either alone could reach etcd with fields that contradict the other's.
 func (c *Core) saveCounterparts() {
 	for _, value := range c.writes.ListEditedRecords() {
 		var v *vm

@@ -16,17 +16,4 @@ var reportedFields = map[string]string{
 	"Attempt.migration.barrier_unix_ns":            "a new leader releases the barrier again",
 	"Store.position.log_position":                  "each heartbeat raises it; it is written at an interval, and before a decision depends on it",
 	"Wave.drain.peak_open_count":                   "a statistic, which the end of each attempt writes",
-	"Disk.ended_grants":                            "after a handoff, the destination's fence has removed the source's grant from the replicas",
-	"Disk.is_restored":                             clearedByReport,
-	"Vm.needs_manual_start":                        clearedByReport,
-	"Vm.staleness":                                 clearedByReport,
-	"Attempt.has_arrived":                          repeatedByHosts,
-	"Vm.owner":                                     repeatedByHosts,
-	"Vm.is_active":                                 repeatedByHosts,
-	"Vm.is_lost":                                   repeatedByHosts,
-	"Vm.reason":                                    repeatedByHosts,
-	"Vm.failed_attempt_count":                      repeatedByHosts,
-	"Vm.failed_destinations":                       repeatedByHosts,
 }
-
-const clearedByReport = "the stored value is the stricter one, and the owner's report clears it in each term"

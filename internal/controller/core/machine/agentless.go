@@ -83,9 +83,7 @@ func (r *Registry) loadMember(member *record.WaveHost) {
 		return
 	}
 	if h.member = member; h.IsAgentless() {
-		if h.IsCordoned, h.Maintenance = member.Machine.IsCordoned, member.Machine.Maintenance; isInWave {
-			h.WaveId = member.WaveId
-		}
+		h.IsCordoned, h.Maintenance = member.Machine.IsCordoned, member.Machine.Maintenance
 	}
 }
 

@@ -216,7 +216,8 @@ func buildHostRecord(recorded *record.Host, hello *nodepb.HostHello) *record.Hos
 
 // SetCordoned sets or clears the cordon of a wave.
 func (h *Host) SetCordoned(isCordoned bool) {
-	h.IsCordoned = isCordoned
-	h.Edit()
+	if h.Edit().IsCordoned = isCordoned; h.IsAgentless() {
+		h.saveAgentless()
+	}
 	h.publish()
 }

@@ -17,7 +17,8 @@ func (s *Scheduler) Load(records []record.Record) error {
 			return fmt.Errorf("host %q is in wave %016x, which has no record", value.Host.Name, value.WaveId)
 		}
 		h := unwrapHost(s.machines.GetMemberHost(value))
-		if h.WaveId == w.Id {
+		if h.IsAgentless() && value.Host.Phase < hostDone {
+			h.WaveId = w.Id
 			w.hosts.Set(h.Name, h)
 			s.hostQueue.Push(h)
 		}

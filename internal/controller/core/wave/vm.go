@@ -47,6 +47,9 @@ func (s *Scheduler) NewVM(stored *record.Vm, control VMControl) VM {
 // HasReservation reports whether a drain or a wave has chosen the VM's next host.
 func (v *VM) HasReservation() bool { return v.placement.GetReservation() != nil }
 
+// ClearFailedDestinations follows each change of the VM's owner.
+func (v *VM) ClearFailedDestinations() { v.edit().FailedDestinations = nil }
+
 func (v *VM) edit() *record.Vm { return writes.Edit(v.writes, v.Vm) }
 
 // Attempt is the scheduler's part of a migration attempt.
