@@ -42,11 +42,6 @@ linters:
     generated: strict
     presets:
       - std-error-handling
-    rules:
-      # The test harness exports one-line wrappers of the operator API.
-      - path: internal/controller/core/coretest/
-        linters: [revive]
-        text: should have comment
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

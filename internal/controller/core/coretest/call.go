@@ -61,6 +61,7 @@ func Call[Request, Response any](c *Cluster, start func(*core.Core, Request) (co
 	return response, err
 }
 
+// IsWarm reports whether the leader's warmup has ended.
 func (c *Cluster) IsWarm() bool {
 	query, _ := c.Term.Core.WaitForWarmup()
 	_, isWarm, _ := query.Poll()

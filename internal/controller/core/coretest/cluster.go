@@ -23,6 +23,7 @@ import (
 	"drainless/internal/testing/simhost"
 )
 
+// The sizes and the timing of a simulated cluster.
 const (
 	Mebibyte       = 1 << 20
 	VMMemoryBytes  = 64 * Mebibyte
@@ -76,8 +77,10 @@ type Term struct {
 // SignInsecurely returns zeros, since signatures would be most of a test's time.
 func SignInsecurely([]byte) []byte { return make([]byte, ed25519.SignatureSize) }
 
+// VerifyInsecurely accepts every signature.
 func VerifyInsecurely(_, _ []byte) bool { return true }
 
+// NewCluster returns a cluster whose nodes have connected. The test fails at its end if the world has a violation.
 func NewCluster(t testing.TB, seed uint64, hostCount, storeCount int) *Cluster {
 	c := &Cluster{T: t, violations: map[string]bool{}, Etcd: map[string][]byte{}, Unreachable: map[string]bool{}}
 	c.World = simhost.NewWorld(simhost.Config{
@@ -113,6 +116,7 @@ func NewCluster(t testing.TB, seed uint64, hostCount, storeCount int) *Cluster {
 	return c
 }
 
+// Repeat runs action after each interval of virtual time.
 func (c *Cluster) Repeat(interval time.Duration, action func()) {
 	c.World.Schedule(interval, func() {
 		action()
@@ -120,8 +124,10 @@ func (c *Cluster) Repeat(interval time.Duration, action func()) {
 	})
 }
 
+// Sleep runs the cluster for duration of virtual time.
 func (c *Cluster) Sleep(duration time.Duration) { c.World.RunUntil(c.World.Now().Add(duration)) }
 
+// WaitUntil runs the cluster until it has a leader and isDone is true, and fails the test after waitTimeout.
 func (c *Cluster) WaitUntil(description string, isDone func() bool) {
 	c.T.Helper()
 	for deadline := c.World.Now().Add(waitTimeout); c.Term == nil || !isDone(); c.Sleep(NetworkLatency) {
@@ -145,6 +151,7 @@ func (c *Cluster) describe() string {
 	return description.String()
 }
 
+// DecodeRecords returns the committed records in key order.
 func (c *Cluster) DecodeRecords() []record.Record {
 	var records []record.Record
 	for _, key := range slices.Sorted(maps.Keys(c.Etcd)) {
@@ -155,6 +162,7 @@ func (c *Cluster) DecodeRecords() []record.Record {
 	return records
 }
 
+// StartController starts a term on the committed records, unless one is running.
 func (c *Cluster) StartController() {
 	if c.Term != nil {
 		return
@@ -248,14 +256,17 @@ func (t *Term) send(session core.Session, command proto.Message) {
 	t.World.Schedule(commitLatency, t.commitNext)
 }
 
+// SendToHost implements core.Sink.
 func (t *Term) SendToHost(session core.Session, command *nodepb.HostCommand) {
 	t.send(session, command)
 }
 
+// SendToStore implements core.Sink.
 func (t *Term) SendToStore(session core.Session, command *nodepb.StoreCommand) {
 	t.send(session, command)
 }
 
+// Notify implements core.Sink.
 func (t *Term) Notify(topic core.Topic) {
 	if _, isWatched := t.notified[topic]; isWatched {
 		t.notified[topic] = true

@@ -25,6 +25,7 @@ func NewSharedCluster(t testing.TB, seed uint64, hostCount, storeCount int) *Clu
 	return c
 }
 
+// ListSafeHosts returns the names of the hosts that are safe to reboot.
 func (c *Cluster) ListSafeHosts() (names []string) {
 	for _, h := range Read(c, (*core.Core).ListHosts, &apiv1.ListHostsRequest{}).Hosts {
 		if h.IsSafeToReboot {
@@ -34,11 +35,13 @@ func (c *Cluster) ListSafeHosts() (names []string) {
 	return names
 }
 
+// CordonHosts runs `host cordon`.
 func (c *Cluster) CordonHosts(names ...string) {
 	c.T.Helper()
 	MustCall(c, AsQuery((*core.Core).CordonHosts), &apiv1.CordonHostsRequest{Names: names})
 }
 
+// NewMaintenanceRequest asks for a day of maintenance.
 func NewMaintenanceRequest(name string) *apiv1.SetStoreMaintenanceRequest {
 	return &apiv1.SetStoreMaintenanceRequest{Name: name, DurationNs: int64(24 * time.Hour)}
 }

@@ -17,6 +17,7 @@ import (
 	"drainless/internal/testing/simhost"
 )
 
+// WaitForVMCount waits until the leader lists count VMs.
 func (c *Cluster) WaitForVMCount(count int) {
 	c.T.Helper()
 	c.Sleep(2 * ReconnectDelay)
@@ -33,10 +34,12 @@ func (c *Cluster) EditRecords(edit func(record.Record)) map[string][]byte {
 	return edited
 }
 
+// TakeMarkedBackup returns the committed records after record.MarkRestored.
 func (c *Cluster) TakeMarkedBackup() map[string][]byte {
 	return c.EditRecords(func(value record.Record) { record.MarkRestored(value) })
 }
 
+// TakeSnapshot returns the committed records unchanged.
 func (c *Cluster) TakeSnapshot() map[string][]byte { return maps.Clone(c.Etcd) }
 
 // RunWithBothRestores runs test with a backup as --restore-from marks it, and with a snapshot that has no marks.
@@ -49,28 +52,34 @@ func RunWithBothRestores(t *testing.T, hostCount, storeCount int, test func(t *t
 	}
 }
 
+// CreateRestartingVM is CreateVM with auto_restart.
 func (c *Cluster) CreateRestartingVM(name, host string) *apiv1.Vm {
 	return MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: NewSpec(name), Host: host, AutoRestart: true, Wait: true})
 }
 
+// StopAndWait runs `vm stop --force`.
 func (c *Cluster) StopAndWait(name string) {
 	MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: name, Force: true, Wait: true})
 }
 
+// DeleteKeepingDisks deletes the VM and not its disks.
 func (c *Cluster) DeleteKeepingDisks(name string) {
 	MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: name, Force: true})
 }
 
+// CreateEmptyDisk creates a disk that no VM has.
 func (c *Cluster) CreateEmptyDisk(name string) *apiv1.Disk {
 	created := MustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: name, SizeBytes: 128 * Mebibyte})
 	c.WaitForRedundancy()
 	return created
 }
 
+// GetFirstDisk returns the disk with the lowest name.
 func (c *Cluster) GetFirstDisk() *apiv1.Disk {
 	return Read(c, (*core.Core).ListDisks, &apiv1.ListDisksRequest{}).Disks[0]
 }
 
+// RequestDiskGrant is core.Core.GrantDisk in the form that Call takes.
 func RequestDiskGrant(leader *core.Core, request *apiv1.GrantDiskRequest) (core.Query[*apiv1.GrantDiskResponse], error) {
 	response, err := leader.GrantDisk(request, "operator")
 	return apicall.NewReadyQuery(response), err
@@ -81,11 +90,13 @@ func (c *Cluster) FenceAsOperator(grant *apiv1.GrantDiskResponse, startCount uin
 	c.World.FenceDisk(vdisk.Grant{Disk: vdisk.ID(grant.Disk.Id), Number: grant.GrantNumber, Host: vdisk.GetOperatorHolder("operator")}, startCount)
 }
 
+// RequireRunningHosts fails the test unless the guest runs on exactly the expected hosts.
 func (c *Cluster) RequireRunningHosts(created *apiv1.Vm, expected ...string) {
 	c.T.Helper()
 	require.ElementsMatch(c.T, expected, c.World.ListRunningHosts(created.Spec.Id))
 }
 
+// SwitchStores kills the nodes in stopped, and then starts those in started.
 func (c *Cluster) SwitchStores(stopped, started []*simhost.Store) {
 	for _, s := range stopped {
 		s.Kill()
@@ -95,6 +106,7 @@ func (c *Cluster) SwitchStores(stopped, started []*simhost.Store) {
 	}
 }
 
+// AddStores adds storeCount empty store nodes.
 func (c *Cluster) AddStores(storeCount int) {
 	for range storeCount {
 		c.Stores = append(c.Stores, c.World.AddStore(fmt.Sprint("store-", len(c.Stores)), ""))
@@ -130,14 +142,19 @@ const (
 	StaleAttemptID = 70
 )
 
+// DiscardSink is a core.Sink that drops every effect.
 type DiscardSink struct{}
 
+// Write implements core.Sink.
 func (DiscardSink) Write([]record.Change) {}
 
+// SendToHost implements core.Sink.
 func (DiscardSink) SendToHost(core.Session, *nodepb.HostCommand) {}
 
+// SendToStore implements core.Sink.
 func (DiscardSink) SendToStore(core.Session, *nodepb.StoreCommand) {}
 
+// Notify implements core.Sink.
 func (DiscardSink) Notify(core.Topic) {}
 
 // LoadOpenAttempt returns a leader whose records say that the VM runs on source
@@ -157,6 +174,7 @@ func LoadOpenAttempt(t *testing.T) ScriptedLeader {
 	})
 }
 
+// RequireVMState fails the test unless the leader's VM has state and migrationID.
 func RequireVMState(t *testing.T, leader ScriptedLeader, state apiv1.VmState, migrationID uint64) {
 	t.Helper()
 	vm := leader.GetVM(t)

@@ -32,13 +32,16 @@ func (c *Cluster) ReconnectHost(h *simhost.Host) {
 	c.Sleep(time.Second)
 }
 
+// SeedCount is the number of seeds of each test with random faults.
 var SeedCount = flag.Uint64("seeds", 40, "number of seeds of the tests with random faults")
 
+// StartVM waits until the VM runs. An empty host lets the leader choose.
 func (c *Cluster) StartVM(name, host string) *apiv1.Vm {
 	c.T.Helper()
 	return MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: name, Host: host, Wait: true})
 }
 
+// Short names of the states of VMs and attempts.
 const (
 	StateRunning = apiv1.VmState_VM_STATE_RUNNING
 	StateLost    = apiv1.VmState_VM_STATE_LOST
@@ -62,11 +65,13 @@ func (c *Cluster) InjectAt(h *simhost.Host, kind handoff.Kind, fault func()) {
 	}
 }
 
+// StartMigration requests a move and does not wait for it.
 func (c *Cluster) StartMigration(name, destination string) {
 	c.T.Helper()
 	MustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: name, Destination: destination})
 }
 
+// MigrateVM waits until the VM has moved.
 func (c *Cluster) MigrateVM(name, destination string) *apiv1.MigrateVmResponse {
 	c.T.Helper()
 	return MustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: name, Destination: destination, Wait: true})
@@ -95,6 +100,7 @@ type ScriptedLeader struct {
 	Sink recordingSink
 }
 
+// LoadLeader returns a leader with records and without simulated nodes.
 func LoadLeader(t *testing.T, verifier vdisk.Verifier, records []record.Record) ScriptedLeader {
 	sink := recordingSink{Commands: map[core.Session][]*nodepb.HostCommand{}}
 	loaded, err := core.New(core.Config{
@@ -111,6 +117,7 @@ func (l ScriptedLeader) ConnectAndDescribe(name string, session core.Session, he
 	l.DescribeCopies(name, session, grants...)
 }
 
+// DescribeCopies answers the leader's requests for the host's assignments with grants.
 func (l ScriptedLeader) DescribeCopies(name string, session core.Session, grants ...vdisk.Grant) {
 	assignment := &nodepb.Assignment{}
 	for _, grant := range grants {
@@ -126,6 +133,7 @@ func (l ScriptedLeader) DescribeCopies(name string, session core.Session, grants
 	l.Settle()
 }
 
+// GetVM returns the leader's view of the VM.
 func (l ScriptedLeader) GetVM(t *testing.T) *apiv1.Vm {
 	l.Settle()
 	view, err := l.Core.GetVM(&apiv1.GetVmRequest{Name: "vm"})
@@ -133,6 +141,7 @@ func (l ScriptedLeader) GetVM(t *testing.T) *apiv1.Vm {
 	return view
 }
 
+// NewRunningHello returns the Hello of a host that runs the VM under grant.
 func NewRunningHello(vmID uint64, grant vdisk.Grant) *nodepb.HostHello {
 	return &nodepb.HostHello{BootId: grant.BootID, Copies: []*nodepb.CopyReport{
 		{VmId: vmID, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: grant.Number, AttemptId: grant.Attempt},

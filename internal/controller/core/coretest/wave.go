@@ -12,6 +12,7 @@ import (
 	"drainless/internal/controller/record"
 )
 
+// Short names of the phases of hosts and the states of waves.
 const (
 	HostDraining = apiv1.WaveHostPhase_WAVE_HOST_PHASE_DRAINING
 	HostSafe     = apiv1.WaveHostPhase_WAVE_HOST_PHASE_SAFE
@@ -22,11 +23,13 @@ const (
 	WaveHalted   = apiv1.WaveState_WAVE_STATE_HALTED
 )
 
+// StartWave starts a wave over names and returns its id.
 func (c *Cluster) StartWave(policy *apiv1.WavePolicy, names ...string) uint64 {
 	c.T.Helper()
 	return MustCall(c, (*core.Core).StartWave, &apiv1.StartWaveRequest{Names: names, Policy: policy}).Id
 }
 
+// WaitForWave waits until the latest wave no longer runs, and fails the test unless it then has state.
 func (c *Cluster) WaitForWave(state apiv1.WaveState) *apiv1.Wave {
 	c.T.Helper()
 	wave := MustCall(c, (*core.Core).GetWave, &apiv1.GetWaveRequest{TimeoutNs: 1})
@@ -34,30 +37,36 @@ func (c *Cluster) WaitForWave(state apiv1.WaveState) *apiv1.Wave {
 	return wave
 }
 
+// ControlWave applies action to the latest wave.
 func (c *Cluster) ControlWave(action apiv1.WaveAction) {
 	c.T.Helper()
 	MustCall(c, (*core.Core).ControlWave, &apiv1.ControlWaveRequest{Action: action})
 }
 
+// ListWaveHosts returns the latest wave's hosts in phases, or all of them.
 func (c *Cluster) ListWaveHosts(phases ...apiv1.WaveHostPhase) []*apiv1.WaveHost {
 	return Read(c, (*core.Core).ListWaveHosts, &apiv1.ListWaveHostsRequest{Phases: phases}).Hosts
 }
 
+// WaitForPhase returns the first host of the latest wave that reaches phase.
 func (c *Cluster) WaitForPhase(phase apiv1.WaveHostPhase) *apiv1.WaveHost {
 	c.T.Helper()
 	c.WaitUntil("a host is in "+phase.String(), func() bool { return len(c.ListWaveHosts(phase)) > 0 })
 	return c.ListWaveHosts(phase)[0]
 }
 
+// ClaimHosts claims every safe host of the latest wave, without a runner.
 func (c *Cluster) ClaimHosts(requestID uint64) []string {
 	return MustCall(c, AsQuery((*core.Core).ClaimWaveHosts), &apiv1.ClaimWaveHostsRequest{RequestId: requestID, MaxCount: 100}).Names
 }
 
+// AcknowledgePatch runs `wave acknowledge`.
 func (c *Cluster) AcknowledgePatch(names ...string) {
 	c.T.Helper()
 	MustCall(c, AsQuery((*core.Core).AcknowledgePatch), &apiv1.AcknowledgePatchRequest{Names: names})
 }
 
+// CreateGroupVM is CreateVM for a VM of group.
 func (c *Cluster) CreateGroupVM(name, host, group string) *apiv1.Vm {
 	spec := NewSpec(name)
 	spec.Group = group
@@ -121,6 +130,7 @@ func (c *Cluster) RebootClaimedHosts(maxRebootTime time.Duration, patch func(nam
 	return nil
 }
 
+// Short names of the actions on a wave.
 const (
 	WaveAbort = apiv1.WaveAction_WAVE_ACTION_ABORT
 	WaveRetry = apiv1.WaveAction_WAVE_ACTION_RETRY
@@ -156,24 +166,29 @@ func (c *Cluster) EndHook(claimID uint64, failure string) {
 		&apiv1.AcknowledgePatchRequest{Names: []string{"host-0"}, ClaimId: claimID, Failure: failure, MayHaveOrderedReboot: true})
 }
 
+// ReportFailedPatch runs `wave acknowledge host-0 --failed`.
 func (c *Cluster) ReportFailedPatch() {
 	c.T.Helper()
 	MustCall(c, AsQuery((*core.Core).AcknowledgePatch), &apiv1.AcknowledgePatchRequest{Names: []string{"host-0"}, Failure: "no reboot is ordered"})
 }
 
+// RemoveHost runs `host remove`.
 func (c *Cluster) RemoveHost(name string) {
 	c.T.Helper()
 	MustCall(c, AsQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: name})
 }
 
+// GetWave returns the latest wave without waiting for it.
 func (c *Cluster) GetWave() *apiv1.Wave {
 	return MustCall(c, (*core.Core).GetWave, &apiv1.GetWaveRequest{})
 }
 
+// SetTransferTime makes each later pre-copy take duration.
 func (c *Cluster) SetTransferTime(duration time.Duration) {
 	c.World.SetTransferTime(func(*rand.Rand, *apiv1.VmSpec) time.Duration { return duration })
 }
 
+// ListHostNames returns the names of the first hostCount hosts.
 func (c *Cluster) ListHostNames(hostCount int) (names []string) {
 	for _, h := range c.Hosts[:hostCount] {
 		names = append(names, h.Name)
@@ -181,10 +196,12 @@ func (c *Cluster) ListHostNames(hostCount int) (names []string) {
 	return names
 }
 
+// NewHookPolicy returns a policy whose hosts need an acknowledgement and a reboot.
 func NewHookPolicy(maxHosts uint32) *apiv1.WavePolicy {
 	return &apiv1.WavePolicy{MaxHosts: maxHosts, NeedsAcknowledgement: true, HealthPeriodNs: int64(time.Second)}
 }
 
+// NewFilledCluster returns a cluster with two VMs on each host.
 func NewFilledCluster(t *testing.T, hostCount int) *Cluster {
 	c := NewCluster(t, 1, hostCount, 3)
 	for _, h := range c.Hosts {
