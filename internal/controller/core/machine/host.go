@@ -189,7 +189,7 @@ func (h *Host) Connect(hello *nodepb.HostHello) {
 	if h.registry.permits.Len() > 0 && h.standsForMachine() {
 		for peer := range n.scanPeers(pki.RoleHost) {
 			if peer != n {
-				peer.host.Apply(Replaced{KernelStartUnixNs: n.kernelStartUnixNs})
+				peer.host.Apply(Replaced{KernelStartUnixNs: n.kernelStartUnixNs, IsHolderConfirmedDown: peer.host.IsConfirmedDown})
 			}
 		}
 	}

@@ -351,3 +351,23 @@ func TestNewHostAwaitsNeitherADrainNorALaterPatch(t *testing.T) {
 	c.Sleep(2 * time.Second)
 	require.False(t, c.GetHost("second").IsCordoned)
 }
+
+func TestRenamedHostAwaitsTheDrainOfItsFormerNameUntilThatIsConfirmedDown(t *testing.T) {
+	for _, isConfirmedDown := range []bool{false, true} {
+		c := coretest.NewSharedCluster(t, 1, 4, 3)
+		c.CreateVM("vm", "host-3")
+		// Its kernel is older than the drain.
+		renamed := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
+		c.Sleep(time.Second)
+		c.WaitForDrain(c.DrainHosts(1, "host-0"))
+		c.Hosts[0].Kill()
+		if c.Sleep(time.Second); isConfirmedDown {
+			c.ConfirmDown(c.Hosts[0])
+		}
+		c.AddHostOnMachine(renamed, c.Hosts[0].Origin)
+		c.DrainHosts(1, "host-1")
+		c.Sleep(time.Second)
+		require.Equal(t, !isConfirmedDown, c.GetHost("renamed").IsCordoned)
+		require.Equal(t, isConfirmedDown, c.GetHost("host-1").IsSafeToReboot)
+	}
+}

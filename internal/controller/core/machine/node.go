@@ -223,7 +223,7 @@ func (n *node) mayBeRebootedBy(p *permit) bool {
 		}
 	}
 	switch holder := p.holder; {
-	case holder.node == n || !Apply(p.State, Replaced{KernelStartUnixNs: kernelStartUnixNs}).IsOpen():
+	case holder.node == n || !Apply(p.State, Replaced{KernelStartUnixNs: kernelStartUnixNs, IsHolderConfirmedDown: holder.IsConfirmedDown}).IsOpen():
 		return false
 	case p.MayBePatching() || p.IsRebootPending && !holder.IsConfirmedDown:
 		return true

@@ -155,10 +155,14 @@ func (e Booted) applyTo(s *State) {
 }
 
 // Replaced says that the machine of the disconnected holder runs a kernel with this start, under another name.
-type Replaced struct{ KernelStartUnixNs int64 }
+type Replaced struct {
+	KernelStartUnixNs     int64
+	IsHolderConfirmedDown bool
+}
 
 func (e Replaced) applyTo(s *State) {
-	if !s.MayBePatching() && e.KernelStartUnixNs >= max(s.IssueUnixNs, s.HookEndUnixNs, 1) {
+	hasRebooted := e.KernelStartUnixNs >= max(s.IssueUnixNs, s.HookEndUnixNs, 1) || e.IsHolderConfirmedDown && !s.IsRebootPending
+	if hasRebooted && !s.MayBePatching() {
 		*s = State{}
 	}
 }

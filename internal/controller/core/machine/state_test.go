@@ -36,6 +36,8 @@ func TestApply(t *testing.T) {
 		"a new name in an old kernel":        {[]Event{wave, claim, endHook(1, true), Replaced{KernelStartUnixNs: 25}}, true, true},
 		"a new name in an undated kernel":    {[]Event{drain, Replaced{}}, true, false},
 		"a new name in a new kernel":         {[]Event{wave, claim, endHook(1, true), Replaced{KernelStartUnixNs: 35}}, false, false},
+		"a new name after a power-off":       {[]Event{drain, Replaced{IsHolderConfirmedDown: true}}, false, false},
+		"a confirmation during the hook":     {[]Event{wave, claim, Replaced{IsHolderConfirmedDown: true}}, true, true},
 		"an uncordon":                        {[]Event{wave, claim, Uncordoned{}}, false, false},
 	} {
 		var state State

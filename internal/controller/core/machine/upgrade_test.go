@@ -61,6 +61,7 @@ func downgradeHostRecords(c *coretest.Cluster) {
 	c.Etcd = c.EditRecords(func(value record.Record) {
 		if h, isHost := value.(*record.Host); isHost && h.Maintenance != nil {
 			h.HasOperatorCordon, h.Maintenance.MayHaveOrderedReboot, h.Maintenance.HookEndUnixNs = false, false, 0
+			h.Maintenance.IsPendingBootConfirmed = false
 		}
 	})
 	delete(c.Etcd, (&record.Feature{Name: feature.SafetyRecords.Name}).GetKey())
