@@ -2,8 +2,8 @@
 
 **Problem.** Any method could change a record and had to remember to save it. The tests passed with 13 of 20 saves removed.
 
-**Choice.** `writes.Edit` returns a record after adding it to the write group, so the assignment is the save. VMs, attempts, stores and segments use it.
-Hosts, waves and the disks' grant fields still call `save`. The harness keeps each record that was loaded or written, and compares it with its last encoding after inputs.
+**Choice.** `writes.Edit` returns a record after adding it to the write group, so the assignment is the save. Every record uses it, and `save` is gone.
+A static test finds each assignment to a record field. It fails if two packages write the field, or if the assignment bypasses the group outside 31 listed functions, each with its reason. The harness keeps each record that was loaded or written, and compares it with its last encoding after inputs.
 
 | When the harness reconciles everything again | Fields and records that change | Core's tests on a shared machine (23 to 29 s without checks) |
 |---|---|---|
@@ -12,9 +12,21 @@ Hosts, waves and the disks' grant fields still call `save`. The harness keeps ea
 
 The first probably ran ahead of the timers that poll. Its exceptions would also have hidden a missing wakeup, since the check itself supplies one.
 
-**Not kept: writing the owner at its arrival.** That removes the exceptions for `Vm.owner`, `is_active` and `is_lost`, and a migration writes two more records.
-Its cost to a large wave is not measured, so the exceptions remain, in `coretest/exceptions.go`.
+**The owner is written at its arrival.** That was first rejected for its cost, which left exceptions for `Vm.owner`, `is_active` and `is_lost`. A migration now writes 7 records in three groups instead of 5 in two.
+Its cost to a large wave is not measured. The exceptions that remain in `coretest/exceptions.go` are the progress and the result of an open attempt, a store's log position and one statistic.
 
 **Wrong guess.** A 3 ms delay in a synchronized drain was blamed on that write. Its cause was saving the barrier's time, since commands wait behind writes. That field stays unsaved.
 
-**Removing the writes of 20 random functions, of 135.** The run is invalid, since that drain's test failed without any removal. The new check reported 6; 13 are undecided; 1 was the barrier's write.
+**Removing the writes of 20 random functions, of 149.** Each mutant still assigns its fields, and does not add the record to the group. The tests with random faults were skipped.
+
+| Result | Mutants |
+|---|---|
+| The harness's comparison fails | 5 |
+| An assertion fails | 2 |
+| Only the static test fails | 10 |
+| Survived until a test of an upgrade was made stricter | 1 (`SaveUpgradedHosts`) |
+| Survives | 2 (`adoptVM`, `startWait`) |
+
+The guess was that the comparison would catch nearly all. It cannot where another edit puts the same record into the same group, which is usual now that each assignment saves. The two survivors are of that kind by a reading of the code: a host's or store's Hello writes its record anyway, and an adopted VM's first report raises its grant counter.
+
+**Size of `Core`.** It had 496 methods, and 445 after the grants had moved. Machines and controllers took about 90, waves about 130, and features, attempts, calls and the store API 34. It declares 191. The calls of the operator API that moved are promoted from three embedded services.
