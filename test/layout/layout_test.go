@@ -14,7 +14,7 @@ import (
 
 // layers is ordered from the top. A package may import its own layer and those below it.
 var layers = []string{
-	"drainless/test", "drainless/tools", "drainless/cmd", "drainless/internal/controller/core/coretest", "drainless/internal/testing", "drainless/internal/cli",
+	"drainless/test", "drainless/tools", "drainless/examples", "drainless/cmd", "drainless/internal/controller/core/coretest", "drainless/internal/testing", "drainless/internal/cli",
 	"drainless/internal/controller", "drainless/internal/agent", "drainless/internal/vmm", "drainless/internal/handoff",
 	"drainless/internal/virtio", "drainless/internal/store", "drainless/client", "drainless/internal/rpc",
 	"drainless/internal/platform", "drainless/api",

@@ -59,11 +59,13 @@ func testFio(t *testing.T, c *testCluster) {
 }
 
 func TestGuestThatOutrunsTheLinkIsThrottled(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the guest outruns the link only if it has an idle core")
+	}
 	runOnEachVersion(t, testThrottling)
 }
 
 func testThrottling(t *testing.T, c *testCluster) {
-	c.skipOlderVersionIfShort()
 	v := c.createLinuxVM(1, "")
 	v.waitForBootCount(1)
 	v.run("head -c 16777216 /dev/urandom >/tmp/source; md5sum </tmp/source >/tmp/sum")
