@@ -48,18 +48,22 @@ func TestDestinationGetsEachUndeliveredFrameOnceAndInOrder(t *testing.T) {
 // The tap's counter selects the right frames only if the mirror has them in the tap's order.
 func TestFramesOfConcurrentSendersAreMirroredInTheOrderOfTheTap(t *testing.T) {
 	const senderCount, framesPerSender = 8, 400
+	// Linux drops frames before the tap once net.core.qdisc_max_burst, 1000 by default, wait for its qdisc.
+	const framesPerBurst = 100
 	source, destination := startHosts(t, "source")
 	source.migrate(t, destination, func() {})
 	require.NoError(t, destination.instance.Resume(t.Context()))
 	var senders sync.WaitGroup
-	for senderIndex := range senderCount {
-		senders.Go(func() {
-			for index := range framesPerSender {
-				source.uplink.send(clientAddress, guestAddress, fmt.Sprint(senderIndex, index))
-			}
-		})
+	for firstIndex := 0; firstIndex < framesPerSender; firstIndex += framesPerBurst {
+		for senderIndex := range senderCount {
+			senders.Go(func() {
+				for index := range framesPerBurst {
+					source.uplink.send(clientAddress, guestAddress, fmt.Sprint(senderIndex, firstIndex+index))
+				}
+			})
+		}
+		senders.Wait()
 	}
-	senders.Wait()
 	source.guest.requireReceived(destination.guest.receivePayloads(senderCount * framesPerSender)...)
 }
 
