@@ -37,7 +37,9 @@ A page that two versions share is never paged, so each paged entry keeps one own
 | The two walks over the index run in parallel | The reader's CPU time falls from 2.0 to 1.15 s |
 | Queues of 256 MiB instead of 2 | The reader had waited 0.7 s. A checkpoint has one segment after the other, so short queues kept one goroutine busy |
 
-Wall times on that machine were 2.8 to 6.3 s, and said nothing.
+Wall times on that machine were 2.8 to 6.3 s, and said nothing. One run on 32 idle cores took 0.77 s, with 0.42 GiB of heap.
+
+20 TiB, in 107,074 files on tmpfs, opened with a peak of 8.6 and 8.7 GiB and served 20,000 random reads. That took 131 and 161 s, under a load of 90 to 130.
 
 ## Snapshots and growth
 

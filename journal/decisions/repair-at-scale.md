@@ -16,6 +16,10 @@ compared for ever. The simulation passed, because both sides were new; the rolli
 
 The first version compared 512 MiB at a time, which doubled the pulls of a zero range. A comparison now covers 1 GiB.
 
+The share of each commit first applied always. With syncs of 250 ms, 1 GiB then took over 100 s. It now applies only beside sparse writes.
+
+`BenchmarkRebuild` on 32 idle cores and tmpfs, one run before that change: 321 MiB/s, which is the rate limit, and 3 ms at a neighbor's p99.9. Under a load of 100 it had 60 MiB/s.
+
 Not ported: batched writes of pulled extents, position reports only to the peers of changed segments, and turns between a link's transfers.
 
 ## Stalls of 635 ms

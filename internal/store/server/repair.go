@@ -19,7 +19,8 @@ const scrubTickInterval = 80 * time.Millisecond
 const repairReadDepth = 64
 
 // repairGate gives repair the same share of each commit as the hosts' bulk writes have,
-// so that the replies of many sources do not form one long commit.
+// so that the replies of many sources do not form one long commit. It applies only while sparse flows write,
+// since small commits would make a rebuild on a disk with slow syncs several times slower.
 type repairGate struct {
 	// admittedBytes is what repair has added to the open commit.
 	admittedBytes atomic.Int64
@@ -41,7 +42,7 @@ func (d *daemon) admitRepairWrite(ctx context.Context, payloadBytes int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.changed.waitWhile(ctx.Done(), func() bool {
-		if g.admittedBytes.Load() >= int64(d.commitSizer.getLimits().sharedBulkBytes) {
+		if g.admittedBytes.Load() >= int64(d.commitSizer.getLimits().sharedBulkBytes) && d.writes.hasSparseTraffic() {
 			d.commitSignal.raise() // The admitted replies may have stored nothing.
 			return true
 		}

@@ -109,6 +109,12 @@ func (s *scheduler) finishAdmitted(cost int) {
 	}
 }
 
+func (s *scheduler) hasSparseTraffic() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queue.HasSparseTraffic()
+}
+
 // notifyCapacity must follow whatever gives capacity to a node or connection that had none.
 func (s *scheduler) notifyCapacity() {
 	s.mutex.Lock()
