@@ -45,3 +45,7 @@ A follower whose etcd member was cut off never saw the leader's last writes, so 
 ## Random operators
 
 `test/randomized` failed 3 of 20 seeds before waves held their hosts until a proven reboot: twice two hooks ran for one host, and once a VM was lost without a power loss. Since then it has passed 50 of 50, with about 3,200 commands, 700 signals, 155 reboots and 206 node faults. Its first version signalled 30% of the commands at a random time and reached 4 of 94, because most commands end within 30 ms.
+
+## An attempt that ended before the restore
+
+An open attempt whose source had no copy showed its VM as `running` on the destination, because the source's result is normally the next message. Restored records can have an attempt whose result never comes, so a stopped VM showed as `running` for 15 s. It now shows as `unknown` until the source has reported a handoff or the destination a copy. The first test passed on the old code: a destination that still remembers the VM's end reports it, so the fault needs a reboot or a second move.

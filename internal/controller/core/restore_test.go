@@ -483,3 +483,39 @@ func TestSupersededVMWithoutARecordDoesNotBlockItsSuccessor(t *testing.T) {
 	c.RestartController(0)
 	require.Equal(t, "host-2", c.MigrateVM("new", "host-2").Vm.Host)
 }
+
+func TestRestoredAttemptOfAStoppedVMIsNeverShownAsRunning(t *testing.T) {
+	for name, endVM := range map[string]func(*coretest.Cluster){
+		"stop on the destination": func(c *coretest.Cluster) { c.StopAndWait("vm") },
+		"reboot of the destination": func(c *coretest.Cluster) {
+			c.StopAndWait("vm")
+			c.Hosts[1].Reboot(0)
+		},
+		"stop on a third host": func(c *coretest.Cluster) {
+			c.MigrateVM("vm", "host-2")
+			c.StopAndWait("vm")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			coretest.RunWithBothRestores(t, 3, 3, func(t *testing.T, c *coretest.Cluster, takeBackup func() map[string][]byte) {
+				created := c.CreateVM("vm", "host-0")
+				coretest.MustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Destination: "host-1"})
+				require.NotZero(t, c.GetVM("vm").MigrationId)
+				backup := takeBackup()
+				c.Sleep(time.Minute)
+				endVM(c)
+				c.RestoreEtcd(backup)
+				for range 300 {
+					c.Sleep(100 * time.Millisecond)
+					c.RequireRunningHosts(created)
+					if v := c.GetVM("vm"); v.IsHostConnected {
+						require.NotEqual(t, coretest.StateRunning, v.State, v)
+					}
+					require.NotContains(t, c.GetVM("vm").Reason, "has its fence")
+				}
+				require.Equal(t, apiv1.VmState_VM_STATE_UNKNOWN, c.GetVM("vm").State)
+				require.Zero(t, c.GetVM("vm").MigrationId)
+			})
+		})
+	}
+}

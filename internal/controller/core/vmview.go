@@ -120,6 +120,8 @@ func (c *Core) explainAttempt(a *attempt) (reason, remedy string) {
 	case a.State == migrationInDoubt:
 		return fmt.Sprintf("the VM is paused on %s: it was released, and %s has not answered Commit", a.Source, destination),
 			"it resolves once the two hosts can communicate; otherwise " + resolve
+	case a.State == migrationFinishing && !c.vms[a.VmId].IsActive && !isSourceSettled:
+		return fmt.Sprintf("the source %s has no copy and has not reported the outcome, and %s has not reported that it runs the VM", a.Source, destination), ""
 	case a.State == migrationFinishing && !a.stored.IsHeld:
 		if c.canSupersedeAttempt(c.vms[a.VmId]) {
 			remedy = fmt.Sprintf("restore the connection from %s to the store, or move the VM on with `vm migrate %s`", destination, a.VmName)

@@ -110,8 +110,11 @@ func GetVMState(vm *record.Vm, attempt *record.Attempt) apiv1.VmState {
 		return apiv1.VmState_VM_STATE_STARTING
 	case IsInDoubt(attemptState):
 		return apiv1.VmState_VM_STATE_PAUSED
-	case vm.IsActive || attemptState == finishing && !attempt.HasArrived:
+	case vm.IsActive || attemptState == finishing && !attempt.HasArrived && IsHandedOver(attempt):
 		return apiv1.VmState_VM_STATE_RUNNING
+	case attemptState == finishing && !attempt.HasArrived:
+		// The source has no copy and no result. Restored records can have an attempt that ended long ago.
+		return apiv1.VmState_VM_STATE_UNKNOWN
 	case vm.IsLost:
 		return apiv1.VmState_VM_STATE_LOST
 	}
