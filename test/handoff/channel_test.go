@@ -45,8 +45,8 @@ func TestFaultsInEachRoundOfAMigrationWithChannels(t *testing.T) {
 			t.Parallel()
 			c := &clustertest.LoadedFixture{Fixture: clustertest.StartFixture(t, cluster.Config{EnableFaults: true, HistoryDirectory: t.TempDir()})}
 			c.RunCommand("vm", "create", clustertest.VMName, "--host", "host-0", "--vmm", "standin", "--memory", "256MiB", "--disk-size", "16MiB", "--iops", "500", "--dirty-rate", "48MiB")
-			restartAgent := func(name string) {
-				c.GetNode(name).Kill()
+			restartAgent := func(name string, stop func(*cluster.Node)) {
+				stop(c.GetNode(name))
 				c.WaitUntil("the agent is disconnected", func() bool { return !c.GetHost(name).IsConnected })
 				require.NoError(t, c.GetNode(name).Start(c.Context))
 				c.WaitUntil("the agent is connected", func() bool { return c.GetHost(name).IsConnected })
@@ -58,10 +58,12 @@ func TestFaultsInEachRoundOfAMigrationWithChannels(t *testing.T) {
 			}
 			var migration *apiv1.Migration
 			for name, injectFault := range map[string]func(source, destination string, isOpen func() bool){
-				"kill the source":        func(source, _ string, _ func() bool) { restartAgent(source) },
-				"kill the destination":   func(_, destination string, _ func() bool) { restartAgent(destination) },
-				"freeze the source":      func(source, _ string, _ func() bool) { freezeAgent(source) },
-				"freeze the destination": func(_, destination string, _ func() bool) { freezeAgent(destination) },
+				"kill the source":           func(source, _ string, _ func() bool) { restartAgent(source, (*cluster.Node).Kill) },
+				"kill the destination":      func(_, destination string, _ func() bool) { restartAgent(destination, (*cluster.Node).Kill) },
+				"terminate the source":      func(source, _ string, _ func() bool) { restartAgent(source, (*cluster.Node).Terminate) },
+				"terminate the destination": func(_, destination string, _ func() bool) { restartAgent(destination, (*cluster.Node).Terminate) },
+				"freeze the source":         func(source, _ string, _ func() bool) { freezeAgent(source) },
+				"freeze the destination":    func(_, destination string, _ func() bool) { freezeAgent(destination) },
 				"cut off the hosts": func(source, destination string, _ func() bool) {
 					c.PartitionNode(source, destination)
 					c.PartitionNode(destination, source)
