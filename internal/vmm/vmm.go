@@ -76,6 +76,8 @@ type Config struct {
 	// HasMissedDisconnect reports whether some disk has no handshake on its current connection.
 	// It is set for an Adopt, and does not block.
 	HasMissedDisconnect func() bool
+	// HasKeptDisks is for an Adopt whose disks have continued their connections, so that the VMM has noticed nothing.
+	HasKeptDisks bool
 	// Taps are the open tap devices for a Launch, in the order of Spec.Nics. The caller closes them.
 	Taps []*os.File
 	// IsIncoming is true when the state comes from a migration, not from a boot.

@@ -21,6 +21,9 @@ import (
 // Directory implements Resources with the files N.state and N.log and the
 // vhost-user socket N.sock for the disk in slot N.
 type Directory struct {
+	// TakeConnection returns the connection of a slot that an earlier agent has passed on, or nil. It may be nil.
+	TakeConnection func(slot int) *vhostuser.InheritedConnection
+
 	path      string
 	storePool *pool.Pool
 	logger    *slog.Logger
@@ -103,6 +106,9 @@ func (d *Directory) ServeDevice(slot int, device *blk.Device) (socketPath string
 	}
 	logger := d.logger.With("disk_index", slot)
 	backend := vhostuser.NewBackend(device, logger)
+	if d.TakeConnection != nil {
+		backend.Inherit(d.TakeConnection(slot))
+	}
 	served := make(chan struct{})
 	go func() {
 		defer close(served)

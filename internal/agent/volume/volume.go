@@ -37,6 +37,7 @@ type Attachment interface {
 	KeepOutcome(*vdisk.Request)
 	AcceptOutcomes([]client.Outcome)
 	GetForwardedCount() uint64
+	Close()
 }
 
 // Resources gives the volumes of one Set their memory and connections.

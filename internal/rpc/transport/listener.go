@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"drainless/internal/platform/listeners"
 	"drainless/internal/rpc/pki"
 )
 
@@ -43,7 +44,7 @@ type Listener struct {
 
 // Listen listens on a TCP address for peers with one of allowedRoles.
 func (t *Transport) Listen(address string, allowedRoles ...pki.Role) (*Listener, error) {
-	socket, err := net.Listen("tcp", address)
+	socket, err := listeners.Listen(address)
 	if err != nil {
 		return nil, err
 	}

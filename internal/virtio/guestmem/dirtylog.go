@@ -19,6 +19,8 @@ const (
 type DirtyLog struct {
 	words   []atomic.Uint64
 	mapping *mapping
+	// fileOffset is that of words in mapping.
+	fileOffset uint64
 }
 
 // GetDirtyLogBytes returns the size of a log for guest addresses below memoryBytes.
@@ -51,7 +53,7 @@ func MapDirtyLog(fd int, offset, sizeBytes uint64) (*DirtyLog, error) {
 	if err != nil {
 		return nil, errors.Join(err, mapping.release())
 	}
-	dirtyLog.mapping = mapping
+	dirtyLog.mapping, dirtyLog.fileOffset = mapping, offset
 	return dirtyLog, nil
 }
 

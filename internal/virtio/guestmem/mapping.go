@@ -1,6 +1,7 @@
 package guestmem
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -11,7 +12,9 @@ import (
 
 // mapping is a whole file, which several memory tables may share.
 type mapping struct {
-	bytes          []byte
+	bytes []byte
+	// fd is a descriptor of the file, for another process that continues the connection.
+	fd             int
 	device, inode  uint64
 	referenceCount atomic.Int32
 }
@@ -38,6 +41,9 @@ func mapFile(fd int, offset, sizeBytes uint64, reusable []*mapping) (*mapping, e
 		return nil, err
 	}
 	m := &mapping{bytes: bytes, device: status.Dev, inode: status.Ino}
+	if m.fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0); err != nil {
+		return nil, errors.Join(fmt.Errorf("duplicate the file's descriptor: %w", err), hugepage.Unmap(bytes))
+	}
 	m.referenceCount.Store(1)
 	return m, nil
 }
@@ -47,5 +53,5 @@ func (m *mapping) release() error {
 	if m.referenceCount.Add(-1) > 0 {
 		return nil
 	}
-	return hugepage.Unmap(m.bytes)
+	return errors.Join(unix.Close(m.fd), hugepage.Unmap(m.bytes))
 }

@@ -41,6 +41,13 @@ type Backend struct {
 	socket atomic.Pointer[net.UnixConn]
 	// serving is held for the duration of Serve.
 	serving sync.Mutex
+	// inherited is the argument of Inherit until Serve has restored it.
+	inherited *InheritedConnection
+
+	pauseMutex sync.Mutex
+	// pause is nil outside a Pause, and disconnected without a connection, whose end closes it.
+	pause        *Pause
+	disconnected chan struct{}
 }
 
 // NewBackend returns a back end for device. A nil logger selects slog.Default.
@@ -60,6 +67,9 @@ func (b *Backend) Serve(listener net.Listener) error {
 	defer b.serving.Unlock()
 	defer listener.Close()
 	defer context.AfterFunc(b.closing, func() { _ = listener.Close() })()
+	if b.inherited != nil {
+		b.serveInherited()
+	}
 	for b.closing.Err() == nil {
 		accepted, err := listener.Accept()
 		switch {
@@ -81,7 +91,7 @@ func (b *Backend) serveSocket(accepted net.Conn) {
 	defer context.AfterFunc(b.closing, func() { _ = accepted.Close() })()
 	err := fmt.Errorf("network %q is not a Unix socket", accepted.LocalAddr().Network())
 	if socket, isUnix := accepted.(*net.UnixConn); isUnix {
-		b.socket.Store(socket)
+		defer b.beginConnection(func() { b.socket.Store(socket) })()
 		err = serveConnection(b, socket)
 		_, _ = socket.CloseRead(), socket.CloseWrite() // A duplicate would keep the front end waiting.
 	}

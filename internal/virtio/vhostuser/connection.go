@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime/debug"
 	"slices"
 
@@ -28,8 +29,10 @@ const (
 var errStartRefused = errors.New("the device did not start")
 
 // connection is the back end's state for one front end. One goroutine uses it.
+// Whatever the front end does not repeat belongs in ConnectionState too.
 type connection struct {
 	*Backend
+	reader           *messageReader
 	writer           messageWriter
 	features         uint64
 	protocolFeatures uint64
@@ -65,8 +68,19 @@ func serveConnection(backend *Backend, socket *net.UnixConn) (err error) {
 	defer c.releaseResources()
 	reader := newMessageReader(socket)
 	defer reader.closeUnclaimedFDs()
+	if c.reader = reader; c.inherited != nil {
+		err := c.restoreState(c.inherited)
+		if c.finishInheritance(err); err != nil {
+			return err
+		}
+	}
 	for {
 		request, err := reader.readMessage()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			if err = errors.Join(c.writer.flush(), c.waitForResume()); err == nil {
+				continue
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -58,6 +58,8 @@ type instance struct {
 	console  *consoleLog
 	// hasMissedDisconnect is that of vmm.Config for an adopted QEMU, or nil.
 	hasMissedDisconnect func() bool
+	// hasKeptDisks is that of vmm.Config for an adopted QEMU.
+	hasKeptDisks bool
 	// duplicateDiskSockets is that of vmm.Config, or nil.
 	duplicateDiskSockets func() []*os.File
 	// cancelledPauseTime is the start of a pause that the adoption has ended, or zero.
@@ -199,7 +201,7 @@ func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, disca
 	if err := cmp.Or(i.loadMachine(ctx, config.Spec), i.inspectVersion(ctx)); err != nil {
 		return err
 	}
-	i.hasMissedDisconnect = config.HasMissedDisconnect
+	i.hasMissedDisconnect, i.hasKeptDisks = config.HasMissedDisconnect, config.HasKeptDisks
 	if err := i.takeOverProcess(ctx, discarded); err != nil {
 		return err
 	}
@@ -306,11 +308,13 @@ func (i *instance) continueGuest(ctx context.Context) error {
 // whose disconnect QEMU has missed, as versions before 9.1 can, or one that it
 // started while paused and the agent refused.
 func (i *instance) restartDisks(ctx context.Context) error {
-	if err := i.qmp.execute(ctx, "stop", nil, nil); err != nil {
-		return err
-	}
-	if err := i.continueGuest(ctx); err != nil {
-		return err
+	if !i.hasKeptDisks {
+		if err := i.qmp.execute(ctx, "stop", nil, nil); err != nil {
+			return err
+		}
+		if err := i.continueGuest(ctx); err != nil {
+			return err
+		}
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
