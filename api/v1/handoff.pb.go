@@ -268,9 +268,11 @@ type HandoffOptions struct {
 	BandwidthBytesPerSecond uint64 `protobuf:"varint,4,opt,name=bandwidth_bytes_per_second,json=bandwidthBytesPerSecond,proto3" json:"bandwidth_bytes_per_second,omitempty"`
 	// The largest fraction of time for which pre-copy may stop the vCPUs (0.99). An attempt
 	// that cannot converge within it is refused. The lower of this and Vm.max_throttle applies.
-	MaxThrottle   *float64 `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxThrottle *float64 `protobuf:"fixed64,120,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
+	// A client of libvirt has started the migration, so the source starts none. The controller sets it.
+	IsStartedByLibvirt bool `protobuf:"varint,150,opt,name=is_started_by_libvirt,json=isStartedByLibvirt,proto3" json:"is_started_by_libvirt,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HandoffOptions) Reset() {
@@ -336,6 +338,13 @@ func (x *HandoffOptions) GetMaxThrottle() float64 {
 		return *x.MaxThrottle
 	}
 	return 0
+}
+
+func (x *HandoffOptions) GetIsStartedByLibvirt() bool {
+	if x != nil {
+		return x.IsStartedByLibvirt
+	}
+	return false
 }
 
 // AttemptResult is the source's account of one attempt.
@@ -1012,14 +1021,15 @@ var File_api_v1_handoff_proto protoreflect.FileDescriptor
 
 const file_api_v1_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/handoff.proto\x12\fdrainless.v1\x1a\x14api/v1/network.proto\"\x81\x02\n" +
+	"\x14api/v1/handoff.proto\x12\fdrainless.v1\x1a\x14api/v1/network.proto\"\xb5\x02\n" +
 	"\x0eHandoffOptions\x12-\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x19.drainless.v1.HandoffModeR\x04mode\x12 \n" +
 	"\fmax_pause_ns\x18\x02 \x01(\x03R\n" +
 	"maxPauseNs\x12(\n" +
 	"\x10wait_for_barrier\x18\x03 \x01(\bR\x0ewaitForBarrier\x12;\n" +
 	"\x1abandwidth_bytes_per_second\x18\x04 \x01(\x04R\x17bandwidthBytesPerSecond\x12&\n" +
-	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01B\x0f\n" +
+	"\fmax_throttle\x18x \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01\x122\n" +
+	"\x15is_started_by_libvirt\x18\x96\x01 \x01(\bR\x12isStartedByLibvirtB\x0f\n" +
 	"\r_max_throttle\"\xd4\x03\n" +
 	"\rAttemptResult\x12\x1d\n" +
 	"\n" +

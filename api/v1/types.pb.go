@@ -366,6 +366,7 @@ type VmSpec struct {
 	//
 	//	*VmSpec_Standin
 	//	*VmSpec_Qemu
+	//	*VmSpec_Libvirt
 	Vmm isVmSpec_Vmm `protobuf_oneof:"vmm"`
 	// VMs of one group, such as a database's replicas, never share a host, prefer
 	// different failure domains, and share a disruption budget. Empty is no group.
@@ -472,6 +473,15 @@ func (x *VmSpec) GetQemu() *QemuSpec {
 	return nil
 }
 
+func (x *VmSpec) GetLibvirt() *LibvirtSpec {
+	if x != nil {
+		if x, ok := x.Vmm.(*VmSpec_Libvirt); ok {
+			return x.Libvirt
+		}
+	}
+	return nil
+}
+
 func (x *VmSpec) GetGroup() string {
 	if x != nil {
 		return x.Group
@@ -512,9 +522,15 @@ type VmSpec_Qemu struct {
 	Qemu *QemuSpec `protobuf:"bytes,7,opt,name=qemu,proto3,oneof"`
 }
 
+type VmSpec_Libvirt struct {
+	Libvirt *LibvirtSpec `protobuf:"bytes,150,opt,name=libvirt,proto3,oneof"`
+}
+
 func (*VmSpec_Standin) isVmSpec_Vmm() {}
 
 func (*VmSpec_Qemu) isVmSpec_Vmm() {}
+
+func (*VmSpec_Libvirt) isVmSpec_Vmm() {}
 
 // NicSpec is a virtio-net device. Its PCI slot is 0x17 plus its index.
 type NicSpec struct {
@@ -869,6 +885,52 @@ func (x *QemuSpec) GetFirmware() Firmware {
 	return Firmware_FIRMWARE_UNSPECIFIED
 }
 
+// LibvirtSpec is a VM that libvirt defines and starts. Its domain names the VM's id in a lease.
+type LibvirtSpec struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drains and waves wait for the operator's control plane to migrate the domain.
+	IsMovedExternally bool `protobuf:"varint,1,opt,name=is_moved_externally,json=isMovedExternally,proto3" json:"is_moved_externally,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *LibvirtSpec) Reset() {
+	*x = LibvirtSpec{}
+	mi := &file_api_v1_types_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LibvirtSpec) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LibvirtSpec) ProtoMessage() {}
+
+func (x *LibvirtSpec) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_types_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LibvirtSpec.ProtoReflect.Descriptor instead.
+func (*LibvirtSpec) Descriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LibvirtSpec) GetIsMovedExternally() bool {
+	if x != nil {
+		return x.IsMovedExternally
+	}
+	return false
+}
+
 // QemuMachine is the virtual hardware that a guest has seen since its cold start.
 // Every destination of a migration must provide the same.
 type QemuMachine struct {
@@ -900,7 +962,7 @@ type QemuMachine struct {
 
 func (x *QemuMachine) Reset() {
 	*x = QemuMachine{}
-	mi := &file_api_v1_types_proto_msgTypes[5]
+	mi := &file_api_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +974,7 @@ func (x *QemuMachine) String() string {
 func (*QemuMachine) ProtoMessage() {}
 
 func (x *QemuMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[5]
+	mi := &file_api_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +987,7 @@ func (x *QemuMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QemuMachine.ProtoReflect.Descriptor instead.
 func (*QemuMachine) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QemuMachine) GetMachineType() string {
@@ -1018,7 +1080,7 @@ type QemuCpu struct {
 
 func (x *QemuCpu) Reset() {
 	*x = QemuCpu{}
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1092,7 @@ func (x *QemuCpu) String() string {
 func (*QemuCpu) ProtoMessage() {}
 
 func (x *QemuCpu) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[6]
+	mi := &file_api_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1105,7 @@ func (x *QemuCpu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QemuCpu.ProtoReflect.Descriptor instead.
 func (*QemuCpu) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QemuCpu) GetFamily() uint32 {
@@ -1089,7 +1151,7 @@ type QemuSupport struct {
 
 func (x *QemuSupport) Reset() {
 	*x = QemuSupport{}
-	mi := &file_api_v1_types_proto_msgTypes[7]
+	mi := &file_api_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1163,7 @@ func (x *QemuSupport) String() string {
 func (*QemuSupport) ProtoMessage() {}
 
 func (x *QemuSupport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[7]
+	mi := &file_api_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1176,7 @@ func (x *QemuSupport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QemuSupport.ProtoReflect.Descriptor instead.
 func (*QemuSupport) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QemuSupport) GetError() string {
@@ -1199,7 +1261,7 @@ type AcceleratorSupport struct {
 
 func (x *AcceleratorSupport) Reset() {
 	*x = AcceleratorSupport{}
-	mi := &file_api_v1_types_proto_msgTypes[8]
+	mi := &file_api_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1273,7 @@ func (x *AcceleratorSupport) String() string {
 func (*AcceleratorSupport) ProtoMessage() {}
 
 func (x *AcceleratorSupport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[8]
+	mi := &file_api_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1286,7 @@ func (x *AcceleratorSupport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceleratorSupport.ProtoReflect.Descriptor instead.
 func (*AcceleratorSupport) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceleratorSupport) GetError() string {
@@ -1280,7 +1342,7 @@ type Burst struct {
 
 func (x *Burst) Reset() {
 	*x = Burst{}
-	mi := &file_api_v1_types_proto_msgTypes[9]
+	mi := &file_api_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1354,7 @@ func (x *Burst) String() string {
 func (*Burst) ProtoMessage() {}
 
 func (x *Burst) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[9]
+	mi := &file_api_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1367,7 @@ func (x *Burst) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Burst.ProtoReflect.Descriptor instead.
 func (*Burst) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Burst) GetEveryNs() int64 {
@@ -1339,7 +1401,7 @@ type BlockSizeWeight struct {
 
 func (x *BlockSizeWeight) Reset() {
 	*x = BlockSizeWeight{}
-	mi := &file_api_v1_types_proto_msgTypes[10]
+	mi := &file_api_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1413,7 @@ func (x *BlockSizeWeight) String() string {
 func (*BlockSizeWeight) ProtoMessage() {}
 
 func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[10]
+	mi := &file_api_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1426,7 @@ func (x *BlockSizeWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSizeWeight.ProtoReflect.Descriptor instead.
 func (*BlockSizeWeight) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BlockSizeWeight) GetSizeBytes() uint32 {
@@ -1404,7 +1466,7 @@ type GuestStatus struct {
 
 func (x *GuestStatus) Reset() {
 	*x = GuestStatus{}
-	mi := &file_api_v1_types_proto_msgTypes[11]
+	mi := &file_api_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1478,7 @@ func (x *GuestStatus) String() string {
 func (*GuestStatus) ProtoMessage() {}
 
 func (x *GuestStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_types_proto_msgTypes[11]
+	mi := &file_api_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1491,7 @@ func (x *GuestStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestStatus.ProtoReflect.Descriptor instead.
 func (*GuestStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GuestStatus) GetPhase() GuestPhase {
@@ -1506,7 +1568,7 @@ var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/types.proto\x12\fdrainless.v1\"\xa5\x03\n" +
+	"\x12api/v1/types.proto\x12\fdrainless.v1\"\xdd\x03\n" +
 	"\x06VmSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1515,7 +1577,8 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"vcpu_count\x18\x04 \x01(\rR\tvcpuCount\x12,\n" +
 	"\x05disks\x18\x05 \x03(\v2\x16.drainless.v1.DiskSpecR\x05disks\x125\n" +
 	"\astandin\x18\x06 \x01(\v2\x19.drainless.v1.StandinSpecH\x00R\astandin\x12,\n" +
-	"\x04qemu\x18\a \x01(\v2\x16.drainless.v1.QemuSpecH\x00R\x04qemu\x12\x14\n" +
+	"\x04qemu\x18\a \x01(\v2\x16.drainless.v1.QemuSpecH\x00R\x04qemu\x126\n" +
+	"\alibvirt\x18\x96\x01 \x01(\v2\x19.drainless.v1.LibvirtSpecH\x00R\alibvirt\x12\x14\n" +
 	"\x05group\x18\b \x01(\tR\x05group\x12\x12\n" +
 	"\x04pool\x18\t \x01(\tR\x04pool\x12)\n" +
 	"\x04nics\x18\f \x03(\v2\x15.drainless.v1.NicSpecR\x04nics\x12F\n" +
@@ -1556,7 +1619,9 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x06initrd\x18\x03 \x01(\tR\x06initrd\x12.\n" +
 	"\x13kernel_command_line\x18\x04 \x01(\tR\x11kernelCommandLine\x12\x1b\n" +
 	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\x122\n" +
-	"\bfirmware\x18\x06 \x01(\x0e2\x16.drainless.v1.FirmwareR\bfirmware\"\xb6\x03\n" +
+	"\bfirmware\x18\x06 \x01(\x0e2\x16.drainless.v1.FirmwareR\bfirmware\"=\n" +
+	"\vLibvirtSpec\x12.\n" +
+	"\x13is_moved_externally\x18\x01 \x01(\bR\x11isMovedExternally\"\xb6\x03\n" +
 	"\vQemuMachine\x12!\n" +
 	"\fmachine_type\x18\x01 \x01(\tR\vmachineType\x12\x1b\n" +
 	"\tcpu_model\x18\x02 \x01(\tR\bcpuModel\x12\x1d\n" +
@@ -1664,7 +1729,7 @@ func file_api_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_v1_types_proto_goTypes = []any{
 	(Firmware)(0),              // 0: drainless.v1.Firmware
 	(GuestState)(0),            // 1: drainless.v1.GuestState
@@ -1677,36 +1742,38 @@ var file_api_v1_types_proto_goTypes = []any{
 	(*DiskSpec)(nil),           // 8: drainless.v1.DiskSpec
 	(*StandinSpec)(nil),        // 9: drainless.v1.StandinSpec
 	(*QemuSpec)(nil),           // 10: drainless.v1.QemuSpec
-	(*QemuMachine)(nil),        // 11: drainless.v1.QemuMachine
-	(*QemuCpu)(nil),            // 12: drainless.v1.QemuCpu
-	(*QemuSupport)(nil),        // 13: drainless.v1.QemuSupport
-	(*AcceleratorSupport)(nil), // 14: drainless.v1.AcceleratorSupport
-	(*Burst)(nil),              // 15: drainless.v1.Burst
-	(*BlockSizeWeight)(nil),    // 16: drainless.v1.BlockSizeWeight
-	(*GuestStatus)(nil),        // 17: drainless.v1.GuestStatus
+	(*LibvirtSpec)(nil),        // 11: drainless.v1.LibvirtSpec
+	(*QemuMachine)(nil),        // 12: drainless.v1.QemuMachine
+	(*QemuCpu)(nil),            // 13: drainless.v1.QemuCpu
+	(*QemuSupport)(nil),        // 14: drainless.v1.QemuSupport
+	(*AcceleratorSupport)(nil), // 15: drainless.v1.AcceleratorSupport
+	(*Burst)(nil),              // 16: drainless.v1.Burst
+	(*BlockSizeWeight)(nil),    // 17: drainless.v1.BlockSizeWeight
+	(*GuestStatus)(nil),        // 18: drainless.v1.GuestStatus
 }
 var file_api_v1_types_proto_depIdxs = []int32{
 	8,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
 	9,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
 	10, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
-	7,  // 3: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
-	8,  // 4: drainless.v1.VmSpec.uefi_variables_disk:type_name -> drainless.v1.DiskSpec
-	15, // 5: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	16, // 6: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
-	3,  // 7: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
-	2,  // 8: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
-	0,  // 9: drainless.v1.QemuSpec.firmware:type_name -> drainless.v1.Firmware
-	12, // 10: drainless.v1.QemuMachine.cpu:type_name -> drainless.v1.QemuCpu
-	14, // 11: drainless.v1.QemuSupport.kvm:type_name -> drainless.v1.AcceleratorSupport
-	14, // 12: drainless.v1.QemuSupport.tcg:type_name -> drainless.v1.AcceleratorSupport
-	12, // 13: drainless.v1.AcceleratorSupport.cpu:type_name -> drainless.v1.QemuCpu
-	5,  // 14: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	11, // 15: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 3: drainless.v1.VmSpec.libvirt:type_name -> drainless.v1.LibvirtSpec
+	7,  // 4: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
+	8,  // 5: drainless.v1.VmSpec.uefi_variables_disk:type_name -> drainless.v1.DiskSpec
+	16, // 6: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	17, // 7: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	3,  // 8: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
+	2,  // 9: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
+	0,  // 10: drainless.v1.QemuSpec.firmware:type_name -> drainless.v1.Firmware
+	13, // 11: drainless.v1.QemuMachine.cpu:type_name -> drainless.v1.QemuCpu
+	15, // 12: drainless.v1.QemuSupport.kvm:type_name -> drainless.v1.AcceleratorSupport
+	15, // 13: drainless.v1.QemuSupport.tcg:type_name -> drainless.v1.AcceleratorSupport
+	13, // 14: drainless.v1.AcceleratorSupport.cpu:type_name -> drainless.v1.QemuCpu
+	5,  // 15: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	12, // 16: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_types_proto_init() }
@@ -1717,6 +1784,7 @@ func file_api_v1_types_proto_init() {
 	file_api_v1_types_proto_msgTypes[0].OneofWrappers = []any{
 		(*VmSpec_Standin)(nil),
 		(*VmSpec_Qemu)(nil),
+		(*VmSpec_Libvirt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1724,7 +1792,7 @@ func file_api_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_types_proto_rawDesc), len(file_api_v1_types_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

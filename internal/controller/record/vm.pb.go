@@ -200,8 +200,11 @@ type Vm struct {
 	StartGrantNumber uint32 `protobuf:"varint,70,opt,name=start_grant_number,json=startGrantNumber,proto3" json:"start_grant_number,omitempty"`
 	// The sources of superseded attempts, until a later copy holds the disks or the VM ends.
 	UnfencedSources []string `protobuf:"bytes,90,rep,name=unfenced_sources,json=unfencedSources,proto3" json:"unfenced_sources,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The image in which libvirt has saved the last copy, and last_grant_number at that time. A later grant outdates it.
+	SavedImageId     string `protobuf:"bytes,150,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
+	SavedGrantNumber uint32 `protobuf:"varint,151,opt,name=saved_grant_number,json=savedGrantNumber,proto3" json:"saved_grant_number,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Vm) Reset() {
@@ -463,6 +466,20 @@ func (x *Vm) GetUnfencedSources() []string {
 		return x.UnfencedSources
 	}
 	return nil
+}
+
+func (x *Vm) GetSavedImageId() string {
+	if x != nil {
+		return x.SavedImageId
+	}
+	return ""
+}
+
+func (x *Vm) GetSavedGrantNumber() uint32 {
+	if x != nil {
+		return x.SavedGrantNumber
+	}
+	return 0
 }
 
 type WaveArrival struct {
@@ -1014,7 +1031,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x80\r\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xd6\r\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12<\n" +
@@ -1051,7 +1068,9 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\fstop_failure\x18> \x01(\tR\vstopFailure\x125\n" +
 	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12,\n" +
 	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\x12)\n" +
-	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSources\x1a9\n" +
+	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSources\x12%\n" +
+	"\x0esaved_image_id\x18\x96\x01 \x01(\tR\fsavedImageId\x12-\n" +
+	"\x12saved_grant_number\x18\x97\x01 \x01(\rR\x10savedGrantNumber\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +

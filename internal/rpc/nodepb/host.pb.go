@@ -102,6 +102,8 @@ type HostMessage struct {
 	//	*HostMessage_QemuSupport
 	//	*HostMessage_Networks
 	//	*HostMessage_ReleaseMark
+	//	*HostMessage_Libvirt
+	//	*HostMessage_DomainRequest
 	Body          isHostMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -216,6 +218,24 @@ func (x *HostMessage) GetReleaseMark() *ReleaseMark {
 	return nil
 }
 
+func (x *HostMessage) GetLibvirt() *LibvirtReport {
+	if x != nil {
+		if x, ok := x.Body.(*HostMessage_Libvirt); ok {
+			return x.Libvirt
+		}
+	}
+	return nil
+}
+
+func (x *HostMessage) GetDomainRequest() *DomainRequest {
+	if x != nil {
+		if x, ok := x.Body.(*HostMessage_DomainRequest); ok {
+			return x.DomainRequest
+		}
+	}
+	return nil
+}
+
 type isHostMessage_Body interface {
 	isHostMessage_Body()
 }
@@ -256,6 +276,15 @@ type HostMessage_ReleaseMark struct {
 	ReleaseMark *ReleaseMark `protobuf:"bytes,60,opt,name=release_mark,json=releaseMark,proto3,oneof"`
 }
 
+type HostMessage_Libvirt struct {
+	// It replaces HostHello.libvirt.
+	Libvirt *LibvirtReport `protobuf:"bytes,150,opt,name=libvirt,proto3,oneof"`
+}
+
+type HostMessage_DomainRequest struct {
+	DomainRequest *DomainRequest `protobuf:"bytes,151,opt,name=domain_request,json=domainRequest,proto3,oneof"`
+}
+
 func (*HostMessage_Hello) isHostMessage_Body() {}
 
 func (*HostMessage_Heartbeat) isHostMessage_Body() {}
@@ -271,6 +300,10 @@ func (*HostMessage_QemuSupport) isHostMessage_Body() {}
 func (*HostMessage_Networks) isHostMessage_Body() {}
 
 func (*HostMessage_ReleaseMark) isHostMessage_Body() {}
+
+func (*HostMessage_Libvirt) isHostMessage_Body() {}
+
+func (*HostMessage_DomainRequest) isHostMessage_Body() {}
 
 type HostHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -305,7 +338,8 @@ type HostHello struct {
 	// The time since its kernel started, or zero if the agent reports none.
 	UptimeNs int64 `protobuf:"varint,40,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
 	// Absent if the agent stores none. Empty until the first one of this boot.
-	ReleaseMark   *ReleaseMark `protobuf:"bytes,60,opt,name=release_mark,json=releaseMark,proto3" json:"release_mark,omitempty"`
+	ReleaseMark   *ReleaseMark   `protobuf:"bytes,60,opt,name=release_mark,json=releaseMark,proto3" json:"release_mark,omitempty"`
+	Libvirt       *LibvirtReport `protobuf:"bytes,150,opt,name=libvirt,proto3" json:"libvirt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +517,13 @@ func (x *HostHello) GetUptimeNs() int64 {
 func (x *HostHello) GetReleaseMark() *ReleaseMark {
 	if x != nil {
 		return x.ReleaseMark
+	}
+	return nil
+}
+
+func (x *HostHello) GetLibvirt() *LibvirtReport {
+	if x != nil {
+		return x.Libvirt
 	}
 	return nil
 }
@@ -1090,6 +1131,7 @@ type HostCommand struct {
 	//	*HostCommand_WatchQemuSupport
 	//	*HostCommand_SetNetworkPeers
 	//	*HostCommand_SetReleaseMark
+	//	*HostCommand_DomainAnswer
 	Body isHostCommand_Body `protobuf_oneof:"body"`
 	// The leader's term, or zero from a release that sends none. A host refuses a
 	// command for a VM once it has had one of a higher term for that VM.
@@ -1279,6 +1321,15 @@ func (x *HostCommand) GetSetReleaseMark() *ReleaseMark {
 	return nil
 }
 
+func (x *HostCommand) GetDomainAnswer() *DomainAnswer {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_DomainAnswer); ok {
+			return x.DomainAnswer
+		}
+	}
+	return nil
+}
+
 func (x *HostCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1360,6 +1411,10 @@ type HostCommand_SetReleaseMark struct {
 	SetReleaseMark *ReleaseMark `protobuf:"bytes,60,opt,name=set_release_mark,json=setReleaseMark,proto3,oneof"`
 }
 
+type HostCommand_DomainAnswer struct {
+	DomainAnswer *DomainAnswer `protobuf:"bytes,150,opt,name=domain_answer,json=domainAnswer,proto3,oneof"`
+}
+
 func (*HostCommand_Start) isHostCommand_Body() {}
 
 func (*HostCommand_Stop) isHostCommand_Body() {}
@@ -1389,6 +1444,8 @@ func (*HostCommand_WatchQemuSupport) isHostCommand_Body() {}
 func (*HostCommand_SetNetworkPeers) isHostCommand_Body() {}
 
 func (*HostCommand_SetReleaseMark) isHostCommand_Body() {}
+
+func (*HostCommand_DomainAnswer) isHostCommand_Body() {}
 
 // CheckHealth asks whether the host can run VMs. The reply comes within 30 s.
 type CheckHealth struct {
@@ -2519,11 +2576,226 @@ func (*WatchQemuSupport) Descriptor() ([]byte, []int) {
 	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{26}
 }
 
+// LibvirtReport is what a host knows of its libvirt. It is empty without one.
+type LibvirtReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The agent serves VMs with a LibvirtSpec.
+	IsEnabled bool `protobuf:"varint,1,opt,name=is_enabled,json=isEnabled,proto3" json:"is_enabled,omitempty"`
+	// The domains that have a process, with or without a VM.
+	DomainCount     uint32 `protobuf:"varint,2,opt,name=domain_count,json=domainCount,proto3" json:"domain_count,omitempty"`
+	FirstDomainName string `protobuf:"bytes,3,opt,name=first_domain_name,json=firstDomainName,proto3" json:"first_domain_name,omitempty"`
+	// Why the domains cannot be listed. The host may then have some.
+	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LibvirtReport) Reset() {
+	*x = LibvirtReport{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LibvirtReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LibvirtReport) ProtoMessage() {}
+
+func (x *LibvirtReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LibvirtReport.ProtoReflect.Descriptor instead.
+func (*LibvirtReport) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LibvirtReport) GetIsEnabled() bool {
+	if x != nil {
+		return x.IsEnabled
+	}
+	return false
+}
+
+func (x *LibvirtReport) GetDomainCount() uint32 {
+	if x != nil {
+		return x.DomainCount
+	}
+	return 0
+}
+
+func (x *LibvirtReport) GetFirstDomainName() string {
+	if x != nil {
+		return x.FirstDomainName
+	}
+	return ""
+}
+
+func (x *LibvirtReport) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// DomainRequest asks for a copy of a VM whose domain libvirt is about to start on this host.
+// The host repeats it until it has that copy, and gets a DomainAnswer each time.
+type DomainRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and the same in each repetition.
+	RequestId uint64 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	VmId      uint64 `protobuf:"fixed64,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// The domain arrives by a migration. Otherwise this is a cold start.
+	IsIncoming bool `protobuf:"varint,3,opt,name=is_incoming,json=isIncoming,proto3" json:"is_incoming,omitempty"`
+	// Not empty if the guest's memory comes from a saved image.
+	SavedImageId  string `protobuf:"bytes,4,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DomainRequest) Reset() {
+	*x = DomainRequest{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DomainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DomainRequest) ProtoMessage() {}
+
+func (x *DomainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DomainRequest.ProtoReflect.Descriptor instead.
+func (*DomainRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DomainRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DomainRequest) GetVmId() uint64 {
+	if x != nil {
+		return x.VmId
+	}
+	return 0
+}
+
+func (x *DomainRequest) GetIsIncoming() bool {
+	if x != nil {
+		return x.IsIncoming
+	}
+	return false
+}
+
+func (x *DomainRequest) GetSavedImageId() string {
+	if x != nil {
+		return x.SavedImageId
+	}
+	return ""
+}
+
+type DomainAnswer struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The controller has recorded the request, in this answer or an earlier one.
+	IsAccepted bool `protobuf:"varint,2,opt,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
+	// No copy follows. Otherwise reason says what the request waits for, if anything.
+	IsRefused     bool   `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DomainAnswer) Reset() {
+	*x = DomainAnswer{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DomainAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DomainAnswer) ProtoMessage() {}
+
+func (x *DomainAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DomainAnswer.ProtoReflect.Descriptor instead.
+func (*DomainAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DomainAnswer) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DomainAnswer) GetIsAccepted() bool {
+	if x != nil {
+		return x.IsAccepted
+	}
+	return false
+}
+
+func (x *DomainAnswer) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
+func (x *DomainAnswer) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 var File_internal_rpc_nodepb_host_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x14api/v1/network.proto\x1a\x12api/v1/types.proto\x1a internal/rpc/nodepb/origin.proto\"\xd9\x03\n" +
+	"\x1einternal/rpc/nodepb/host.proto\x12\fdrainless.v1\x1a\x14api/v1/handoff.proto\x1a\x14api/v1/network.proto\x1a\x12api/v1/types.proto\x1a internal/rpc/nodepb/origin.proto\"\xda\x04\n" +
 	"\vHostMessage\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.drainless.v1.HostHelloH\x00R\x05hello\x12;\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1b.drainless.v1.HostHeartbeatH\x00R\theartbeat\x12.\n" +
@@ -2532,8 +2804,10 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x05reply\x18\x05 \x01(\v2\x1a.drainless.v1.CommandReplyH\x00R\x05reply\x12>\n" +
 	"\fqemu_support\x18n \x01(\v2\x19.drainless.v1.QemuSupportH\x00R\vqemuSupport\x129\n" +
 	"\bnetworks\x18P \x01(\v2\x1b.drainless.v1.NetworkReportH\x00R\bnetworks\x12>\n" +
-	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\vreleaseMarkB\x06\n" +
-	"\x04body\"\xdf\a\n" +
+	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\vreleaseMark\x128\n" +
+	"\alibvirt\x18\x96\x01 \x01(\v2\x1b.drainless.v1.LibvirtReportH\x00R\alibvirt\x12E\n" +
+	"\x0edomain_request\x18\x97\x01 \x01(\v2\x1b.drainless.v1.DomainRequestH\x00R\rdomainRequestB\x06\n" +
+	"\x04body\"\x97\b\n" +
 	"\tHostHello\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12'\n" +
 	"\x0fhandoff_address\x18\x02 \x01(\tR\x0ehandoffAddress\x12!\n" +
@@ -2557,7 +2831,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\ragent_version\x18\r \x01(\tR\fagentVersion\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12\x1b\n" +
 	"\tuptime_ns\x18( \x01(\x03R\buptimeNs\x12<\n" +
-	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkR\vreleaseMark\x1a9\n" +
+	"\frelease_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkR\vreleaseMark\x126\n" +
+	"\alibvirt\x18\x96\x01 \x01(\v2\x1b.drainless.v1.LibvirtReportR\alibvirt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x01\n" +
@@ -2610,7 +2885,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
 	"diskImpact\x12!\n" +
-	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\xc4\b\n" +
+	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\x88\t\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -2630,7 +2905,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12N\n" +
 	"\x12watch_qemu_support\x18n \x01(\v2\x1e.drainless.v1.WatchQemuSupportH\x00R\x10watchQemuSupport\x12H\n" +
 	"\x11set_network_peers\x18P \x01(\v2\x1a.drainless.v1.NetworkPeersH\x00R\x0fsetNetworkPeers\x12E\n" +
-	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12\x12\n" +
+	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12B\n" +
+	"\rdomain_answer\x18\x96\x01 \x01(\v2\x1a.drainless.v1.DomainAnswerH\x00R\fdomainAnswer\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPositionB\x06\n" +
 	"\x04body\"\x9f\x01\n" +
@@ -2724,7 +3000,28 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"assignment\x18\x06 \x01(\v2\x18.drainless.v1.AssignmentR\n" +
 	"assignment\x12&\n" +
 	"\x0fis_grant_unused\x18\a \x01(\bR\risGrantUnused\"\x12\n" +
-	"\x10WatchQemuSupport*\xa1\x01\n" +
+	"\x10WatchQemuSupport\"\x93\x01\n" +
+	"\rLibvirtReport\x12\x1d\n" +
+	"\n" +
+	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12!\n" +
+	"\fdomain_count\x18\x02 \x01(\rR\vdomainCount\x12*\n" +
+	"\x11first_domain_name\x18\x03 \x01(\tR\x0ffirstDomainName\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x8a\x01\n" +
+	"\rDomainRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x13\n" +
+	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1f\n" +
+	"\vis_incoming\x18\x03 \x01(\bR\n" +
+	"isIncoming\x12$\n" +
+	"\x0esaved_image_id\x18\x04 \x01(\tR\fsavedImageId\"\x85\x01\n" +
+	"\fDomainAnswer\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +
+	"\vis_accepted\x18\x02 \x01(\bR\n" +
+	"isAccepted\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x03 \x01(\bR\tisRefused\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason*\xa1\x01\n" +
 	"\tCopyState\x12\x1a\n" +
 	"\x16COPY_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13COPY_STATE_STARTING\x10\x01\x12\x16\n" +
@@ -2748,7 +3045,7 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),             // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),        // 1: drainless.v1.HostMessage
@@ -2778,79 +3075,86 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(*DescribeCopy)(nil),       // 25: drainless.v1.DescribeCopy
 	(*CommandReply)(nil),       // 26: drainless.v1.CommandReply
 	(*WatchQemuSupport)(nil),   // 27: drainless.v1.WatchQemuSupport
-	nil,                        // 28: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),   // 29: drainless.v1.AttemptResult
-	(*v1.QemuSupport)(nil),     // 30: drainless.v1.QemuSupport
-	(*v1.NetworkStatus)(nil),   // 31: drainless.v1.NetworkStatus
-	(*Origin)(nil),             // 32: drainless.v1.Origin
-	(v1.HandoffPhase)(0),       // 33: drainless.v1.HandoffPhase
-	(*v1.PrecopyProgress)(nil), // 34: drainless.v1.PrecopyProgress
-	(v1.GuestState)(0),         // 35: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),      // 36: drainless.v1.DiskImpact
-	(*LogPosition)(nil),        // 37: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),          // 38: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil),  // 39: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),        // 40: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),     // 41: drainless.v1.GuestStatus
+	(*LibvirtReport)(nil),      // 28: drainless.v1.LibvirtReport
+	(*DomainRequest)(nil),      // 29: drainless.v1.DomainRequest
+	(*DomainAnswer)(nil),       // 30: drainless.v1.DomainAnswer
+	nil,                        // 31: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),   // 32: drainless.v1.AttemptResult
+	(*v1.QemuSupport)(nil),     // 33: drainless.v1.QemuSupport
+	(*v1.NetworkStatus)(nil),   // 34: drainless.v1.NetworkStatus
+	(*Origin)(nil),             // 35: drainless.v1.Origin
+	(v1.HandoffPhase)(0),       // 36: drainless.v1.HandoffPhase
+	(*v1.PrecopyProgress)(nil), // 37: drainless.v1.PrecopyProgress
+	(v1.GuestState)(0),         // 38: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),      // 39: drainless.v1.DiskImpact
+	(*LogPosition)(nil),        // 40: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),          // 41: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil),  // 42: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),        // 43: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),     // 44: drainless.v1.GuestStatus
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
 	8,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
 	9,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	29, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	32, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
 	26, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	30, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
+	33, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
 	5,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
 	3,  // 7: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
-	28, // 8: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	30, // 9: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
-	31, // 10: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
-	9,  // 11: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	29, // 12: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	32, // 13: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
-	4,  // 14: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
-	3,  // 15: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
-	31, // 16: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
-	7,  // 17: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
-	0,  // 18: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	33, // 19: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	34, // 20: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
-	35, // 21: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	36, // 22: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	15, // 23: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	17, // 24: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	18, // 25: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	19, // 26: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	20, // 27: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	21, // 28: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	22, // 29: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	23, // 30: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	24, // 31: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	25, // 32: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	11, // 33: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	12, // 34: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	27, // 35: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
-	6,  // 36: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
-	3,  // 37: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	37, // 38: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	38, // 39: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	31, // 40: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	38, // 41: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	14, // 42: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	16, // 43: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	13, // 44: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	13, // 45: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	39, // 46: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	40, // 47: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	41, // 48: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	13, // 49: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 50: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 51: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	51, // [51:52] is the sub-list for method output_type
-	50, // [50:51] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	28, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
+	29, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
+	31, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	33, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
+	34, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	9,  // 13: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
+	32, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	35, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	4,  // 16: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
+	3,  // 17: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
+	28, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
+	34, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	7,  // 20: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
+	0,  // 21: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
+	36, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	37, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
+	38, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	39, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	15, // 26: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	17, // 27: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	18, // 28: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	19, // 29: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	20, // 30: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	21, // 31: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	22, // 32: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	23, // 33: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	24, // 34: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	25, // 35: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	11, // 36: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	12, // 37: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	27, // 38: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	6,  // 39: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
+	3,  // 40: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	30, // 41: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
+	40, // 42: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	41, // 43: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	34, // 44: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	41, // 45: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	14, // 46: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	16, // 47: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	13, // 48: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	13, // 49: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	42, // 50: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	43, // 51: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	44, // 52: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	13, // 53: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	1,  // 54: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 55: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	55, // [55:56] is the sub-list for method output_type
+	54, // [54:55] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -2868,6 +3172,8 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostMessage_QemuSupport)(nil),
 		(*HostMessage_Networks)(nil),
 		(*HostMessage_ReleaseMark)(nil),
+		(*HostMessage_Libvirt)(nil),
+		(*HostMessage_DomainRequest)(nil),
 	}
 	file_internal_rpc_nodepb_host_proto_msgTypes[9].OneofWrappers = []any{
 		(*HostCommand_Start)(nil),
@@ -2885,6 +3191,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_WatchQemuSupport)(nil),
 		(*HostCommand_SetNetworkPeers)(nil),
 		(*HostCommand_SetReleaseMark)(nil),
+		(*HostCommand_DomainAnswer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2892,7 +3199,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
