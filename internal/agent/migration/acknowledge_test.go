@@ -13,6 +13,7 @@ import (
 
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
+	"drainless/internal/testing/virtualtime"
 )
 
 // probingIncoming is a destination whose store answers only when the test sends to confirmed.
@@ -65,7 +66,7 @@ func requestBlockedAck(t *testing.T, link *outgoingLink) <-chan error {
 }
 
 func TestPauseOfAVMMThatStopsByItselfWaitsForNoStoreNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		link, incoming := connectStreams(t)
 		acknowledged := requestBlockedAck(t, link)
 
@@ -82,7 +83,7 @@ func TestPauseOfAVMMThatStopsByItselfWaitsForNoStoreNode(t *testing.T) {
 }
 
 func TestAnnouncedPauseWaitsForTheStoreOnlyUntilItBegins(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		link, incoming := connectStreams(t)
 		require.NoError(t, link.AnnouncePause(0))
 		acknowledged := requestBlockedAck(t, link)

@@ -15,6 +15,8 @@ import (
 	"drainless/internal/rpc/pki"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/virtualtime"
 )
 
 type namedConn struct {
@@ -42,7 +44,7 @@ func connectPeer(t *testing.T, e *Endpoint, name string, payloadBytes int, readC
 }
 
 func TestPeersWithoutAGrantShareAFewLargeFrames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		e, readCount := &Endpoint{budget: newPeerBudget()}, new(atomic.Int32)
 		for range 8 {
 			connectPeer(t, e, "slow", maxFrameBytes, readCount)
@@ -61,7 +63,7 @@ func TestPeersWithoutAGrantShareAFewLargeFrames(t *testing.T) {
 }
 
 func TestPeerWithTooManyConnectionsLosesOnlyItsOwn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		e, readCount := &Endpoint{budget: newPeerBudget()}, new(atomic.Int32)
 		conns := []net.Conn{connectPeer(t, e, "healthy", 1, readCount)}
 		for range 2 * maxUnprovenCount {

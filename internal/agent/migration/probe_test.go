@@ -5,13 +5,13 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/frame"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/virtualtime"
 )
 
 // recordingConn keeps the bytes that are written to it.
@@ -59,7 +59,7 @@ func TestLossProbesAreSentOnlyDuringALongPause(t *testing.T) {
 		"many pauses":     {90 * time.Millisecond, time.Millisecond, 15, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), testCase.pause)
 				defer cancel()
 				conn := &recordingConn{}

@@ -5,12 +5,12 @@ import (
 	"net"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/virtualtime"
 )
 
 type pipeConn struct{ net.Conn }
@@ -23,7 +23,7 @@ func (pipeConn) NegotiatedProtocol() string { return handoffProtocol.ListNames()
 
 // The destination sends nothing until the round has ended.
 func TestStreamOutlastsItsIdleTimeoutOnlyWhileItSendsChunks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		local, remote := net.Pipe()
 		go io.Copy(io.Discard, remote) //nolint:errcheck // It ends when the stream is closed.
 		s := new(Endpoint).newStream(pipeConn{local})

@@ -5,10 +5,11 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/virtualtime"
 )
 
 const (
@@ -95,7 +96,7 @@ func (l *simulatedLink) runFlows(ctx context.Context, flows ...*Flow) []float64 
 }
 
 func simulate(t *testing.T, run func(t *testing.T, ctx context.Context, pacer *Pacer)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), simulatedTime)
 		defer cancel()
 		run(t, ctx, New(4))

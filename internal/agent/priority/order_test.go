@@ -3,14 +3,15 @@ package priority
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/virtualtime"
 )
 
 func TestReplayWaitsForAnnouncedPausesForABoundedTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var pauses Pauses
 		measureReplayDelay := func() time.Duration {
 			startTime, started := time.Now(), make(chan struct{})
@@ -32,7 +33,7 @@ func TestTeardownsAreDeferredOnlyAfterAStorm(t *testing.T) {
 		minStormPauseCount:     {stormTeardownDelay, stormTeardownDelay + (minStormPauseCount-1)*teardownInterval},
 		100:                    {stormTeardownDelay, maxTeardownDelay},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			var pauses Pauses
 			endTime, results := time.Now().Add(time.Millisecond), make(chan time.Duration)
 			for range pauseCount {

@@ -2,10 +2,11 @@ package priority
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/virtualtime"
 )
 
 func measureDeferral(priority *Pauses) time.Duration {
@@ -16,7 +17,7 @@ func measureDeferral(priority *Pauses) time.Duration {
 
 // A bulk copy, a report and a teardown all wait in WaitForPauses.
 func TestOtherWorkWaitsForPausesForABoundedTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var priority Pauses
 		require.Zero(t, measureDeferral(&priority))
 

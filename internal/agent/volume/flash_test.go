@@ -3,7 +3,6 @@ package volume
 import (
 	"bytes"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +11,7 @@ import (
 	"drainless/internal/agent/volume/flash"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/virtualtime"
 )
 
 var testFlashImage = bytes.Repeat([]byte{1}, vdisk.BlockBytes)
@@ -64,7 +64,7 @@ func TestHandoffFillsANewFlashDiskBeforeItIsHeld(t *testing.T) {
 }
 
 func TestFlashWriteThatDelaysTheStopFailsThePause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := newFlashDestination(t, newFixture(t, Config{}), nil)
 		stopStartTime, result := time.Now(), make(chan error)
 		go func() {

@@ -2,16 +2,16 @@ package nodelink_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/nodelink"
+	"drainless/internal/testing/virtualtime"
 )
 
 func TestHeartbeatTimersKeepRandomPhases(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const interval, bucketCount = nodelink.HeartbeatInterval, 10
 		usedBuckets := map[time.Duration]bool{}
 		for range 1000 {

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +16,7 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/virtualtime"
 )
 
 // The heartbeats of sharedHostCount hosts take half of their sharedCPU.
@@ -58,7 +58,7 @@ func (s heartbeatStream) Recv() (*nodepb.HostCommand, error) {
 func countLateDials(t *testing.T, handshakeCPUTime time.Duration) int32 {
 	config := nodelink.Config{Transport: transport.New(pkitest.NewAuthority(t).Issue(pki.RoleHost, "host"), nil), Addresses: []string{"a:1", "b:1", "c:1"}}
 	var dialCount atomic.Int32
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		cpu := &sharedCPU{}
 		firstTerm, endFirstTerm := context.WithCancel(t.Context())
 		// The connection stays idle, so nothing is dialled.

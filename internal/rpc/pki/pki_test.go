@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +15,7 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/virtualtime"
 )
 
 func TestOnlyControllersSignGrants(t *testing.T) {
@@ -72,7 +72,7 @@ func TestCertificateMustNameOneRole(t *testing.T) {
 }
 
 func TestCertificateReloads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		authority := pkitest.NewAuthority(t)
 		credentials := authority.Issue(pki.RoleHost, "host-0")
 		directory := filepath.Dir(credentials.CertificatePath())

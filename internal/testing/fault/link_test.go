@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +16,7 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/testing/virtualtime"
 )
 
 const senderName = "host-0"
@@ -70,7 +70,7 @@ func sendThenSleep(t *testing.T, sender net.Conn, text string, duration time.Dur
 }
 
 func TestDelayOutlastsItsFaultAndKeepsOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		injector, sender, receiver := newPipe(t)
 		arrivals := recordArrivals(receiver)
 		sendThenSleep(t, sender, "a", time.Second)
@@ -89,7 +89,7 @@ func TestDelayOutlastsItsFaultAndKeepsOrder(t *testing.T) {
 }
 
 func TestPartitionHoldsBytesAndEndOfStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		injector, sender, receiver := newPipe(t)
 		setLink(t, injector, LinkFault{IsPartitioned: true})
 		arrivals := recordArrivals(receiver)
@@ -102,7 +102,7 @@ func TestPartitionHoldsBytesAndEndOfStream(t *testing.T) {
 }
 
 func TestHeldReadHonorsDeadlineAndClose(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		injector, sender, receiver := newPipe(t)
 		setLink(t, injector, LinkFault{IsPartitioned: true})
 		go func() { _, _ = io.WriteString(sender, "ab") }()
@@ -126,7 +126,7 @@ func TestHeldReadHonorsDeadlineAndClose(t *testing.T) {
 }
 
 func TestHeldBytesAreBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		injector, sender, receiver := newPipe(t)
 		setLink(t, injector, LinkFault{IsPartitioned: true})
 		go func() { _, _ = io.Copy(io.Discard, receiver) }()

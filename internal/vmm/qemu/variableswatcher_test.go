@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/virtualtime"
 )
 
 // runWithWatcher gives test a function that writes a counter to the flash, and one that returns the last reported counter.
@@ -18,7 +20,7 @@ func runWithWatcher(t *testing.T, test func(t *testing.T, writeCounter func(uint
 	require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte{0xff}, 2*pageBytes), 0o600))
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, err)
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var reported []byte
 		w := &variablesWatcher{file: file, report: func(compressed []byte) { reported = compressed }}
 		go w.pollFile()

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/virtualtime"
 	"drainless/internal/virtio/blk/blktest"
 )
 
@@ -37,7 +38,7 @@ type fixture struct {
 }
 
 func runWithBootedGuest(t *testing.T, test func(t *testing.T, f *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		f := &fixture{t: t, storage: blktest.NewHeldStorage()}
 		defer func() { f.device.Close() }()
 		require.NoError(t, f.startCold(erasedImage))

@@ -17,6 +17,7 @@ import (
 	"drainless/internal/testing/bench/benchpb"
 	"drainless/internal/testing/fault"
 	"drainless/internal/testing/scenario"
+	"drainless/internal/testing/virtualtime"
 )
 
 // fakeCluster records the actions of an Injector.
@@ -78,7 +79,7 @@ func (cluster *fakeCluster) advanceTo(offset time.Duration) {
 }
 
 func TestOverlappingOutagesEndWithTheLast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		injector, cluster := startInjector(t,
 			"{at: 1s, action: kill, target: store/0, duration: 2s}",
 			"{at: 2s, action: wipe, target: store/0, duration: 3s}",
@@ -98,7 +99,7 @@ func TestOverlappingOutagesEndWithTheLast(t *testing.T) {
 }
 
 func TestRebootLeavesAHostDownUnderAFault(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		injector, cluster := startInjector(t, "{at: 1s, action: kill, target: host/0, duration: 3s}")
 		require.NoError(t, injector.RebootHost(t.Context(), "host-0", 2*time.Second))
 		cluster.advanceTo(time.Minute)
@@ -108,7 +109,7 @@ func TestRebootLeavesAHostDownUnderAFault(t *testing.T) {
 }
 
 func TestLinkFaultsAndLatencyCombine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		injector, cluster := startInjector(t,
 			"{at: 1s, action: delay, target: host/0, peer: store/all, latency: 2s, duration: 10s}",
 			"{at: 2s, action: partition, target: store/1, peer: host/2, duration: 2s}",
@@ -136,7 +137,7 @@ func TestLinkFaultsAndLatencyCombine(t *testing.T) {
 }
 
 func TestPhaseFaultFiresOnEachNthAttempt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		injector, cluster := startInjector(t,
 			"{phase: commit, every: 3, action: kill, target: destination, duration: 1s}",
 			"{at: 1h, action: kill, target: store/all, duration: 1s}")
@@ -172,7 +173,7 @@ func TestAttemptThatMissesItsPhasePassesTheFaultOn(t *testing.T) {
 }
 
 func TestSaveDisksCoversEveryPossibleTargetOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		injector, cluster := startInjector(t,
 			"{at: 1h, action: rollback, target: controller/leader, duration: 1s}",
 			"{at: 1h, action: rollback, target: controller/0, duration: 1s}")
