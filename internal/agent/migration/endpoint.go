@@ -120,9 +120,6 @@ func (e *Endpoint) serveConnection(conn transport.Conn) {
 func (e *Endpoint) Send(peer *handoff.Peer, message *handoff.Message) (step func()) {
 	value, _ := e.streams.Load(attemptKey{message.VmId, message.AttemptId})
 	if s, exists := value.(*stream); exists && s.claimKind(message.Kind) {
-		if message.Kind == handoff.Kind_KIND_COMMIT {
-			return func() { s.sendCommit(message) }
-		}
 		return func() { _ = s.sendMessage(message) } // A failure closes the stream, and the Machine retries.
 	}
 	go e.sendOnNewStream(peer, message)

@@ -13,16 +13,20 @@ const (
 	standbyKeepaliveInterval = idleTimeout / 3
 )
 
-// sendCommit repeats commit on the standby connection if its answer is late. A loss before Commit costs only a
+// scheduleCommitRepetition repeats commit on the standby connection if its answer is late. A loss before Commit costs only a
 // rollback, but once TCP has lost a retransmission too, it sends nothing for 200 ms. See journal/decisions/lost-packets.md.
-func (s *stream) sendCommit(commit *handoff.Message) {
+func (s *stream) scheduleCommitRepetition(commit *handoff.Message) {
 	s.isCommitUnanswered.Store(true)
-	if s.sendMessage(commit) != nil {
-		return // The stream is closed, and the Machine retries.
+	delay := minCommitRepeatDelay
+	if s.endpoint.config.Pauses.GetPauseCount() >= maxProbeSlowdown {
+		delay *= 2 // These pauses are long for lack of CPU time, which a repetition also takes.
 	}
-	time.AfterFunc(max(minCommitRepeatDelay, commitRepeatRoundTrips*time.Duration(s.roundTrip.Load())), func() {
+	time.AfterFunc(max(delay, commitRepeatRoundTrips*time.Duration(s.roundTrip.Load())), func() {
 		if s.isCommitUnanswered.Load() {
-			s.commitRepetitions <- commit
+			select {
+			case s.commitRepetitions <- commit:
+			default: // One is waiting already.
+			}
 		}
 	})
 }

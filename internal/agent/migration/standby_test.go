@@ -7,8 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/frame"
 )
@@ -16,7 +18,7 @@ import (
 func TestUnansweredCommitIsRepeatedOnTheStandbyConnection(t *testing.T) {
 	for _, isAnswered := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			endpoint := new(Endpoint)
+			endpoint := &Endpoint{config: Config{Pauses: new(priority.Pauses)}}
 			local, remote := net.Pipe()
 			standbyLocal, standbyRemote := net.Pipe()
 			go io.Copy(io.Discard, remote) //nolint:errcheck // It ends when the stream is closed.
@@ -26,7 +28,7 @@ func TestUnansweredCommitIsRepeatedOnTheStandbyConnection(t *testing.T) {
 
 			commitTime := time.Now().Add(2*idleTimeout + time.Second)
 			time.AfterFunc(time.Until(commitTime), func() {
-				s.sendCommit(&handoff.Message{Kind: handoff.Kind_KIND_COMMIT})
+				assert.NoError(t, s.sendMessage(&handoff.Message{Kind: handoff.Kind_KIND_COMMIT}))
 				s.isCommitUnanswered.Store(!isAnswered)
 				time.Sleep(time.Second)
 				s.close()

@@ -170,6 +170,9 @@ func (s *stream) sendMessage(message *handoff.Message) error {
 	} else if message.Kind == getCommitPhaseMessage(message.AttemptId) {
 		s.endpoint.waitForPhase(message.AttemptId, PhaseCommit) // A repetition must not overtake the held message.
 	}
+	if message.Kind == handoff.Kind_KIND_COMMIT && s.commitRepetitions != nil {
+		s.scheduleCommitRepetition(message)
+	}
 	err = s.writeFrame(frameMessage, true, payload)
 	if s.phaseEvent != nil && message.Kind == handoff.Kind_KIND_RUNNING && !s.hasReachedReplay.Swap(true) {
 		s.ReachPhase(PhaseReplay)

@@ -320,6 +320,7 @@ func (a *Attachment) tick(now time.Duration) {
 	a.client.scheduleTick(a.retryDeadline)
 	if a.session != nil {
 		a.session.sendHedges(now)
+		a.session.resendLostOperations(now)
 		a.session.sendIdleWatermarks(now)
 		a.session.reportOutages(now)
 		a.session.refreshFences(now)

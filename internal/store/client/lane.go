@@ -36,6 +36,7 @@ type lane struct {
 	// disconnectTime is when the link last went down.
 	disconnectTime time.Duration
 	echo           echoState
+	lossVerdicts   [priorityCount]lossVerdict
 }
 
 func (l *lane) markReady(class priority) {

@@ -131,7 +131,6 @@ func (l *lane) advanceEcho() {
 	case l.state != linkUp || l.echo != echoUnsent:
 	default:
 		l.echo = echoQueued
-		l.peer.wakeLink(priorityBulk) // A replay must find the bulk connection open.
 		l.markReady(priorityControl)
 	}
 }

@@ -43,7 +43,9 @@ type session struct {
 	outageDeadline time.Duration
 	// refreshDeadline is that of the next refreshFences.
 	refreshDeadline time.Duration
-	settlement      settlement
+	// lossDeadline is that of the next resendLostOperations.
+	lossDeadline time.Duration
+	settlement   settlement
 }
 
 // segmentSession is the state of one segment in one session.
@@ -82,7 +84,7 @@ type segmentSession struct {
 func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *session {
 	s := &session{
 		attachment: a, epoch: epoch, complete: complete, watermarkDeadline: noDeadline, outageDeadline: noDeadline, startTime: a.client.environment.Now(),
-		segments: make([]segmentSession, len(a.segments)), unheldCount: len(a.segments),
+		segments: make([]segmentSession, len(a.segments)), unheldCount: len(a.segments), lossDeadline: noDeadline,
 	}
 	s.hedges.reset()
 	var recoveries []recovery
@@ -116,6 +118,7 @@ func (s *session) Submit(requests []*vdisk.Request) {
 	}
 	s.now = a.client.environment.Now()
 	a.scheduleStallCheck(s.now)
+	s.scheduleLossCheck(s.now + s.latency.floor + wire.LossProbeInterval/2)
 	for _, request := range requests {
 		if request.Err = a.checkRequest(request); request.Err != nil {
 			s.finished = append(s.finished, request)

@@ -34,10 +34,11 @@ func (l *outgoingLink) WakeBulk() {
 	}
 }
 
-// runSplit runs primary, and a bulk connection from the first WakeBulk on. It returns
+// runSplit runs primary, and a bulk connection, which must be open before a packet is lost. It returns
 // once both have ended.
 func (l *outgoingLink) runSplit(primary *Conn, endpoint wire.SplitEndpoint) error {
 	defer l.isSplit.Store(false)
+	defer l.loss.setConnections(nil, nil)
 	var bulk sync.WaitGroup
 	defer bulk.Wait()
 	bulk.Go(func() { l.maintainBulk(primary, endpoint) })
@@ -51,11 +52,6 @@ func (l *outgoingLink) runSplit(primary *Conn, endpoint wire.SplitEndpoint) erro
 
 func (l *outgoingLink) maintainBulk(primary *Conn, endpoint wire.SplitEndpoint) {
 	for {
-		select {
-		case <-l.bulkWakeSignal:
-		case <-primary.Done():
-			return
-		}
 		err := l.runBulk(primary, endpoint)
 		if l.isSplit.Load() {
 			// The endpoint resends only after its connection has ended.
@@ -84,6 +80,7 @@ func (l *outgoingLink) runBulk(primary *Conn, endpoint wire.SplitEndpoint) error
 			_ = bulk.fail(err)
 			return
 		}
+		l.loss.setConnections(primary, bulk)
 		l.isSplit.Store(true)
 		bulk.Wake()
 	})

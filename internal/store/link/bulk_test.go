@@ -108,7 +108,6 @@ func TestBulkConnectionToAnotherProcessIsNotUsed(t *testing.T) {
 	t.Parallel()
 	f := newSplitFixture(t)
 	f.acceptConnection(t, 1)
-	f.link.(wire.SplitLink).WakeBulk()
 	<-f.acceptConnection(t, 2).Done()
 	f.sendBulk(0)
 	f.requireReplies(t, 1)

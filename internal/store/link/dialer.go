@@ -75,6 +75,7 @@ type outgoingLink struct {
 	wakeSignal, bulkWakeSignal chan struct{}
 	// isSplit is true once the current connection has a bulk connection.
 	isSplit atomic.Bool
+	loss    lossDetector
 	cancel  context.CancelFunc
 }
 

@@ -34,6 +34,8 @@ type liveness struct {
 	hasSent          atomic.Bool
 	isDelivering     atomic.Bool
 	isPingDue        atomic.Bool
+	// receiveTime is the clock.Now of the latest received byte, on the dialer's side.
+	receiveTime atomic.Int64
 	// unansweredCount is the number of messages sent minus those received, without pings.
 	unansweredCount atomic.Int64
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"drainless/internal/platform/clock"
 	"drainless/internal/platform/processors"
 )
 
@@ -28,7 +29,9 @@ type observedStream struct {
 
 func (s *observedStream) Read(destination []byte) (int, error) {
 	count, err := s.socket.Read(destination)
-	s.liveness.hasReceived.Store(true)
+	if s.liveness.hasReceived.Store(true); s.liveness.isDialer {
+		s.liveness.receiveTime.Store(int64(clock.Now()))
+	}
 	s.recordTransfer(&s.readBytes, count)
 	return count, err
 }

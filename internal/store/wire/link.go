@@ -23,7 +23,7 @@ type Endpoint interface {
 	Source
 	// SetConnected reports true for each new connection, and false when a dial
 	// fails or a connection ends. Calls of Collect and Receive for a connection
-	// lie between its two calls. Nothing is resent on a timer, so a transport
+	// lie between its two calls. Nothing is resent on a timer alone, so a transport
 	// that loses a message must end the connection.
 	SetConnected(isConnected bool)
 	// Receive processes replies and releases them. It does not retain the slice.
@@ -57,9 +57,15 @@ type SplitEndpoint interface {
 // SplitEndpoint. Both reach the same process, and count as one for SetConnected.
 type SplitLink interface {
 	Link
-	// WakeBulk announces that CollectBulk has messages, or may have soon.
+	// WakeBulk announces that CollectBulk has messages.
 	WakeBulk()
+	// ProbeLoss is called periodically while a request on one of the connections is overdue.
+	// It reports whether that connection is blocked although the other one works.
+	ProbeLoss(isBulk bool) (isBlocked bool)
 }
+
+// LossProbeInterval is the shortest period of SplitLink.ProbeLoss.
+const LossProbeInterval = 20 * time.Millisecond
 
 // OutageReportInterval is the period at which a host repeats its KindFence while its link to a member is down.
 const OutageReportInterval = 2 * time.Second
