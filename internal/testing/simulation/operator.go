@@ -25,7 +25,12 @@ const (
 // Most handoffs start while the faults of earlier ones still last.
 func (w *world) runHandoffs() {
 	w.startVM()
-	for !w.hasFailed() && w.result.Counts["handoff"] < HandoffsPerSeed {
+	w.moveVMUntil(HandoffsPerSeed)
+	w.settleCluster(true)
+}
+
+func (w *world) moveVMUntil(totalHandoffCount uint64) {
+	for !w.hasFailed() && w.result.Counts["handoff"] < totalHandoffCount {
 		handoffCount := w.result.Counts["handoff"]
 		w.waitUntil("a handoff has started", func() bool {
 			if w.result.Counts["handoff"] > handoffCount {
@@ -46,7 +51,6 @@ func (w *world) runHandoffs() {
 			w.settleCluster(false)
 		}
 	}
-	w.settleCluster(true)
 }
 
 func (w *world) startVM() {

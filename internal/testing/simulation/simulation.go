@@ -15,7 +15,7 @@ import (
 	"drainless/internal/store/storetest"
 )
 
-// HandoffsPerSeed is the number of attempts that one run starts.
+// HandoffsPerSeed is the least number of attempts that one run starts.
 const HandoffsPerSeed = 40
 
 // GCPercent suits a process that runs many seeds. The live heap is a few MiB, so
@@ -88,6 +88,8 @@ type world struct {
 	members       membershipOracle
 	storeMachines []storeMachine
 	faults        faultState
+	// fullStores is nil except during rebalanceStores.
+	fullStores []string
 	// workload, unless it is nil, replaces the guest's random requests, and gets every free
 	// slot until it returns nil.
 	workload func(*boot) *request
@@ -109,6 +111,8 @@ func (w *world) runRandomFaults() {
 		w.recoverDisk()
 	} else if w.profile.hasRestoreAcrossStop && !w.hasFailed() {
 		w.restoreAcrossStop()
+	} else if !w.hasFailed() {
+		w.rebalanceStores()
 	}
 }
 

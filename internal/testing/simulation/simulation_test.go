@@ -22,6 +22,7 @@ var requiredBranches = []string{
 	"client.payload-stale", "client.recovery-rewrite",
 	"controller.adopted_configuration", "controller.corrected_owner", "controller.ended_before_first_report",
 	"controller.replace_member", "controller.stop_superseded", "controller.store_rolled_back", "controller.uncleared_hosts",
+	"controller.share_group", "controller.split_group", "controller.summed_hello", "controller.rebalance",
 	"engine.checkpoint", "engine.commit-restored", "engine.read-corrupt", "engine.retire-file",
 	"handoff.abort_loaded", "handoff.undo_commit", "handoff.aborted_after_release", "handoff.deposed", "handoff.discard_released",
 	"handoff.in_doubt", "handoff.pause_deadline", "handoff.repeated_commit", "handoff.resolved_by_fence",
@@ -44,7 +45,7 @@ var requiredCounts = []string{
 	"crash.inflight.unmarked", "crash.inflight.used-index-stored", "crash.inflight.import",
 	"outcome.completed", "outcome.rolled_back", "outcome.refused", "outcome.cancelled", "outcome.abandoned",
 	"request.forwarded", "forwarding.fault-at-start", "forwarding.fault-at-send", "forwarding.fault-at-delivery",
-	"records.confirmed", "records.refused-node", "wave.started", "wave.hook",
+	"records.confirmed", "records.refused-node", "wave.started", "wave.hook", "rebalance",
 	"message.lost", "message.duplicated", "request.carried", "disk-recovery", "restore.across-stop", "restore.reused-disk", "record.refused", "report.discarded-store-states",
 }
 

@@ -122,6 +122,7 @@ func (d *storeDaemon) handleCommand(s *session, command *nodepb.StoreCommand) {
 		config := d.members.recordToken(proposal.Configuration)
 		d.recordEvent("%s receives ballot %x after version %d of segment %d, with value %08x",
 			d.name, proposal.Ballot, config.Version, config.Index, crc32.ChecksumIEEE(proposal.Successor))
+		d.incrementCount("proposal")
 		d.reachMembershipStep()
 	}
 	if err := d.nodeSession.ApplyCommand(command); err != nil {
@@ -166,6 +167,7 @@ func (d *storeDaemon) sendHeartbeat() {
 		d.checkPromise(report)
 	}
 	d.heartbeatTime = d.Now()
+	d.addSizes(heartbeat)
 	d.session.sendToLeader(func(leader *core.Core) { leader.HandleStoreHeartbeat(d.name, heartbeat) })
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -145,6 +146,7 @@ func (m *Manager) filterReportsBySum(s *Store, hello *nodepb.StoreHello) (result
 // applyHelloReports follows the admission of s, whose replicas have the zero state.
 func (m *Manager) applyHelloReports(s *Store, reports helloReports) {
 	if reports.isSummed {
+		testhook.MarkBranch("controller.summed_hello")
 		slices.SortFunc(reports.sizes, compareSegments)
 		s.helloSizes = reports.sizes
 	} else {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -72,6 +73,7 @@ func (m *Manager) fillStore(target *Store, sources []*Store, meanShare float64) 
 		if id.disk == nil {
 			break
 		}
+		testhook.MarkBranch("controller.rebalance")
 		g := m.splitSegment(id)
 		g.replicas[slot].store.departingBytes += id.getLiveBytes()
 		m.startElection(g, g.newJointSuccessor(slot, target), 0)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -145,6 +146,8 @@ func (m *Manager) shareGroup(g *group) {
 		for slot := range shared.getVoters() {
 			shared.replicas[slot].replicaState = getSteadyState(g.Version)
 		}
+	} else {
+		testhook.MarkBranch("controller.share_group")
 	}
 	m.addSharedSegment(shared, g.segmentID)
 	m.addSegmentCounts(g, -1)
@@ -185,6 +188,8 @@ func (m *Manager) splitSegment(id segmentID) *group {
 		delete(m.sharedGroups, shared.BuildKey())
 		delete(m.sharedGroupsByRecord, shared.Segment)
 		m.endGroup(shared)
+	} else {
+		testhook.MarkBranch("controller.split_group")
 	}
 	return g
 }

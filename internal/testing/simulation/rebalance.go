@@ -1,0 +1,59 @@
+//go:build testhooks
+
+package simulation
+
+import (
+	"slices"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+)
+
+const (
+	rebalanceHandoffCount = 5
+	// During a rebalance every node reports reportedCapacityBytes, and a full one also otherDiskBytes of data.
+	reportedCapacityBytes = 1 << 40
+	otherDiskBytes        = reportedCapacityBytes / 2
+)
+
+// rebalanceStores makes the voters of one segment report the data of other disks, so that the controller
+// moves replicas to the remaining nodes. Handoffs and their faults start with the first proposal.
+func (w *world) rebalanceStores() {
+	if len(w.Nodes) == vdisk.ReplicaCount {
+		return
+	}
+	config := w.members.drawLatestConfig()
+	hasData := func(d *storeDaemon) bool { return d.reports[config.Index].GetLiveBytes() > 0 }
+	if !slices.ContainsFunc(w.stores, hasData) {
+		return
+	}
+	w.recordEvent("the voters of segment %d report more data than the other nodes", config.Index)
+	for _, member := range config.Members {
+		w.fullStores = append(w.fullStores, member.Node)
+	}
+	proposalCount := w.result.Counts["proposal"]
+	w.faults.isSettling = true
+	w.network.setConditions(faultFreeConditions, faultFreeConditions)
+	w.waitUntil("a rebalance has started", func() bool {
+		for _, d := range w.stores {
+			d.noteChange()
+		}
+		return w.result.Counts["proposal"] > proposalCount
+	})
+	w.incrementCount("rebalance")
+	w.faults.isSettling, w.faults.membershipFaultBudget = false, 4
+	w.network.setConditions(w.profile.storeConditions, w.profile.hostConditions)
+	w.moveVMUntil(w.result.Counts["handoff"] + rebalanceHandoffCount)
+	w.fullStores = nil
+	w.settleCluster(true)
+}
+
+// addSizes adds the capacity and the data that the node reports during rebalanceStores.
+func (d *storeDaemon) addSizes(heartbeat *nodepb.StoreHeartbeat) {
+	if d.fullStores != nil {
+		heartbeat.CapacityBytes = reportedCapacityBytes
+	}
+	if slices.Contains(d.fullStores, d.name) {
+		heartbeat.LiveBytes = new(heartbeat.GetLiveBytes() + otherDiskBytes)
+	}
+}
