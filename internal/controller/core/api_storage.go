@@ -16,7 +16,7 @@ func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.
 		if err := c.validateNewDisk(request.Name, request.SizeBytes); err != nil {
 			return 0, err
 		}
-		value, err := c.placeDisk(request.Name, request.SizeBytes, request.GetImportDataBytes())
+		value, err := c.placeDisk(request.Name, request.SizeBytes, request.GetImportDataBytes(), c.storage.ChooseCell())
 		if err != nil {
 			return 0, err
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"drainless/internal/controller/core/calls"
+	"drainless/internal/controller/core/cells"
 
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/machine"
@@ -86,13 +87,18 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		if err := c.scheduler.CheckMaxThrottle(request.MaxThrottle); err != nil {
 			return 0, err
 		}
-		if err := c.checkPlacement(c.newVM(value), request.Host); err != nil {
+		unplaced := c.newVM(value)
+		if err := c.checkPlacement(unplaced, request.Host); err != nil {
 			return 0, err
 		}
-		spec.Id = c.newID()
+		var diskKey *cells.Key
+		if index := slices.IndexFunc(spec.Disks, func(diskSpec *apiv1.DiskSpec) bool { return diskSpec.Id != 0 }); index >= 0 {
+			diskKey = new(c.disks[spec.Disks[index].Id].GetCellKey())
+		}
+		spec.Id = c.scheduler.NewVMID(&unplaced.schedule, request.Host, diskKey)
 		for _, diskSpec := range spec.Disks {
 			if diskSpec.Id == 0 {
-				diskSpec.Id = c.createDisk(diskSpec.Name, diskSpec.SizeBytes).Id
+				diskSpec.Id = c.createDisk(diskSpec.Name, diskSpec.SizeBytes, spec.Id).Id
 			}
 		}
 		v := c.addVM(value)

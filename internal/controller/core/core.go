@@ -93,8 +93,9 @@ type Config struct {
 	StoreDeadAfter   time.Duration
 	MaxRebuilds      int
 	MigrationHistory int
-	// MinRebalanceBytes is as in segments.Config.
+	// MinRebalanceBytes and MaxCellHostCount are as in segments.Config.
 	MinRebalanceBytes int64
+	MaxCellHostCount  int
 	// ArchiveSize is the number of attempts in an archive. Zero selects the default.
 	ArchiveSize int
 	// MaxMigrations bounds the open attempts of all drains and waves together. Zero is no limit.

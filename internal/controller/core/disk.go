@@ -6,6 +6,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
@@ -59,17 +60,17 @@ func (c *Core) checkDiskCapacity() error {
 }
 
 // placeDisk returns the record of a new disk that has space for dataBytes.
-func (c *Core) placeDisk(name string, sizeBytes, dataBytes uint64) (*record.Disk, error) {
+func (c *Core) placeDisk(name string, sizeBytes, dataBytes uint64, key cells.Key) (*record.Disk, error) {
 	value := &record.Disk{Id: c.newID(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: c.clock.Now().UnixNano()}
-	if err := c.storage.PlaceSegments(value, min(dataBytes, sizeBytes)); err != nil {
+	if err := c.storage.PlaceSegments(value, min(dataBytes, sizeBytes), key); err != nil {
 		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return value, nil
 }
 
-// createDisk creates an empty disk that validateNewDisk has accepted.
-func (c *Core) createDisk(name string, sizeBytes uint64) *disk {
-	value, err := c.placeDisk(name, sizeBytes, 0)
+// createDisk creates an empty disk that validateNewDisk has accepted, in the cell of the VM with vmID.
+func (c *Core) createDisk(name string, sizeBytes, vmID uint64) *disk {
+	value, err := c.placeDisk(name, sizeBytes, 0, cells.GetVMKey(vmID))
 	if err != nil {
 		panic(err) // An empty disk takes no space, so the result of CheckCapacity still holds.
 	}

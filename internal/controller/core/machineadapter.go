@@ -46,7 +46,7 @@ func (c *Core) loadMachines(records []record.Record) {
 	})
 	c.scheduler = wave.NewScheduler(wave.Config{
 		Environment: waveEnvironment{c}, Clock: c.clock, Writes: c.writes, Logger: c.config.Logger, Machines: c.Machines, Requests: c.requests,
-		CheckHandoffOptions: c.config.CheckHandoffOptions, MaxMigrations: c.config.MaxMigrations,
+		CheckHandoffOptions: c.config.CheckHandoffOptions, MaxMigrations: c.config.MaxMigrations, MaxCellHostCount: c.config.MaxCellHostCount,
 	})
 	c.Service = c.scheduler.GetService()
 	c.Machines.Load(records)

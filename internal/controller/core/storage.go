@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
@@ -32,6 +33,7 @@ func (c *Core) loadStores(records []record.Record) {
 	c.storage = segments.New(segments.Config{
 		Environment: storageEnvironment{c}, Writes: c.writes, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
 		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds, MinRebalanceBytes: c.config.MinRebalanceBytes,
+		MaxCellHostCount: c.config.MaxCellHostCount,
 	}, record.Select[*record.Store](records))
 	c.storeService = segments.NewService(c.storage, c.requests, func(s *segments.Store) { c.Machines.ApproveStore(s) })
 }
@@ -56,6 +58,15 @@ type storageEnvironment struct{ c *Core }
 func (e storageEnvironment) GetTime() time.Time               { return e.c.clock.Now() }
 func (e storageEnvironment) EndWrite()                        { e.c.writes.Flush() }
 func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
+
+func (e storageEnvironment) CountHosts() int { return len(e.c.hosts) }
+
+func (e storageEnvironment) GetDiskUser(diskID uint64) (hostName string, key cells.Key) {
+	if v := e.c.disks[diskID].vm; v != nil && v.IsActive {
+		return v.Owner.Host, cells.GetVMKey(v.Spec.Id)
+	}
+	return "", 0
+}
 
 func (e storageEnvironment) IsFeatureEnabled(f feature.Feature) bool {
 	return e.c.Features.IsEnabled(f)

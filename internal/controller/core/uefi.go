@@ -47,7 +47,7 @@ func (c *Core) ensureVariablesDisk(v *vm) {
 		return
 	}
 	writes.Edit(c.writes, v.Vm).VariablesDiskGrantNumber = v.LastGrantNumber + 1
-	created := c.createDisk(v.Spec.Name+variablesDiskSuffix, apiv1.UEFIVariablesDiskBytes)
+	created := c.createDisk(v.Spec.Name+variablesDiskSuffix, apiv1.UEFIVariablesDiskBytes, v.Spec.Id)
 	created.SkipUnusedGrants(0, v.LastGrantNumber)
 	c.replaceVariablesDisk(v, created)
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
@@ -42,22 +43,24 @@ type environment struct {
 	now time.Time
 }
 
-func (e environment) GetTime() time.Time                  { return e.now }
-func (environment) Schedule(time.Time, func())            {}
-func (environment) Send(uint64, *nodepb.StoreCommand)     {}
-func (environment) EndWrite()                             {}
-func (environment) IsFeatureEnabled(feature.Feature) bool { return true }
-func (environment) NotifyDisk(uint64, bool)               {}
-func (environment) NotifyStore(*segments.Store)           {}
-func (environment) EndOverdueGrant(uint64)                {}
-func (environment) RecordRefusal(string, string)          {}
-func (environment) HasGrantEnded(uint64, uint32) bool     { return false }
-func (environment) IsDiskUnusedSince(uint64, uint32) bool { return false }
-func (environment) IsDiskDeleted(uint64) bool             { return false }
-func (environment) IsStoreRebooting(string) bool          { return false }
-func (environment) IsStoreDown(string) bool               { return false }
+func (e environment) GetTime() time.Time                   { return e.now }
+func (environment) Schedule(time.Time, func())             {}
+func (environment) Send(uint64, *nodepb.StoreCommand)      {}
+func (environment) EndWrite()                              {}
+func (environment) IsFeatureEnabled(feature.Feature) bool  { return true }
+func (environment) NotifyDisk(uint64, bool)                {}
+func (environment) NotifyStore(*segments.Store)            {}
+func (environment) EndOverdueGrant(uint64)                 {}
+func (environment) RecordRefusal(string, string)           {}
+func (environment) HasGrantEnded(uint64, uint32) bool      { return false }
+func (environment) IsDiskUnusedSince(uint64, uint32) bool  { return false }
+func (environment) IsDiskDeleted(uint64) bool              { return false }
+func (environment) IsStoreRebooting(string) bool           { return false }
+func (environment) CountHosts() int                        { return 0 }
+func (environment) GetDiskUser(uint64) (string, cells.Key) { return "", 0 }
+func (environment) IsStoreDown(string) bool                { return false }
 
-// Planner has the store nodes and the disks that it has placed on them.
+// Planner has the store nodes of one cell, and the disks that it has placed on them.
 type Planner struct {
 	manager *segments.Manager
 	random  *rand.Rand
@@ -81,7 +84,7 @@ func (p *Planner) AddStore(name, address, failureDomain string, incarnation uint
 // AddDisk returns a disk that has had no grant outside the records.
 func (p *Planner) AddDisk(name string, sizeBytes uint64) (*segments.Disk, error) {
 	disk := &record.Disk{Id: p.random.Uint64(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: time.Now().UnixNano(), HasAllGrants: true}
-	if err := p.manager.PlaceSegments(disk, 0); err != nil {
+	if err := p.manager.PlaceSegments(disk, 0, 0); err != nil {
 		return nil, err
 	}
 	return p.manager.LoadDisk(disk), nil

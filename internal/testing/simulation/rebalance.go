@@ -4,13 +4,17 @@ package simulation
 
 import (
 	"slices"
+	"time"
 
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/replica"
 )
 
 const (
 	rebalanceHandoffCount = 5
+	// failedMoveBackoff is how long the controller rebalances nothing to a node on which a move has failed.
+	failedMoveBackoff = 5 * time.Minute
 	// During a rebalance every node reports reportedCapacityBytes, and a full one also otherDiskBytes of data.
 	reportedCapacityBytes = 1 << 40
 	otherDiskBytes        = reportedCapacityBytes / 2
@@ -34,12 +38,16 @@ func (w *world) rebalanceStores() {
 	proposalCount := w.result.Counts["proposal"]
 	w.faults.isSettling = true
 	w.network.setConditions(faultFreeConditions, faultFreeConditions)
-	w.waitUntil("a rebalance has started", func() bool {
+	hasStarted := func() bool {
 		for _, d := range w.stores {
 			d.noteChange()
 		}
 		return w.result.Counts["proposal"] > proposalCount
-	})
+	}
+	for endTime := w.Now() + failedMoveBackoff; w.Now() < endTime && !w.hasFailed() && !hasStarted(); {
+		w.RunUntil(replica.TickInterval, w.hasFailed)
+	}
+	w.waitUntil("a rebalance has started", hasStarted)
 	w.incrementCount("rebalance")
 	w.faults.isSettling, w.faults.membershipFaultBudget = false, 4
 	w.network.setConditions(w.profile.storeConditions, w.profile.hostConditions)

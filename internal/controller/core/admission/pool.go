@@ -153,8 +153,16 @@ func compareSize(a, b *placement.VM) int {
 
 // ReserveCanary reserves destination for one VM of a queued host for which isEligible is true, and
 // returns it, or nil if none fits without costing its group a failure domain.
-// It prefers a small VM whose move leaves the other hosts a way to be emptied.
+// It prefers a VM of the destination's cell, and then a small one whose move leaves the other hosts a way to be emptied.
 func (q *Queue) ReserveCanary(destination *placement.Host, isEligible func(*placement.VM) bool) *placement.VM {
+	canary := q.reserveEligibleCanary(destination, func(v *placement.VM) bool { return q.fleet.IsInCell(v, destination) && isEligible(v) })
+	if canary == nil && q.fleet.GetCells().GetCount() > 1 {
+		return q.reserveEligibleCanary(destination, isEligible)
+	}
+	return canary
+}
+
+func (q *Queue) reserveEligibleCanary(destination *placement.Host, isEligible func(*placement.VM) bool) *placement.VM {
 	if !destination.IsAvailable() {
 		return nil
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/dustin/go-humanize"
+
+	"drainless/internal/controller/core/cells"
 )
 
 // One search of an index visits at most maxVisitCount hosts, and compares at most
@@ -20,7 +22,8 @@ const (
 type drawback uint8
 
 const (
-	drawbackPeerDomain drawback = 1 << iota
+	drawbackOtherCell drawback = 1 << iota
+	drawbackPeerDomain
 	drawbackSuspect
 	drawbackAvoided
 )
@@ -131,6 +134,10 @@ func (r *request) findDrawbacks(h *Host) (drawbacks drawback) {
 // search keeps the best host that it has been shown.
 type search struct {
 	*request
+	// cell is that of the VM. It is negative for a VM without an id, which has none yet.
+	cell int
+	// minDrawbacks are those of every host that remains to be shown.
+	minDrawbacks  drawback
 	best          *Host
 	bestDrawbacks drawback
 	bestRank      rank
@@ -139,7 +146,7 @@ type search struct {
 	causeHost *Host
 }
 
-// compareHost reports whether h can take the VM without a drawback.
+// compareHost reports whether h can take the VM with no more than minDrawbacks.
 func (s *search) compareHost(h *Host) bool {
 	if cause, isAccepted := s.checkHost(h); !isAccepted {
 		if cause > s.cause {
@@ -148,17 +155,44 @@ func (s *search) compareHost(h *Host) bool {
 		return false
 	}
 	drawbacks, rankAfterMove := s.findDrawbacks(h), h.computeRank(s.vm.Spec)
+	if s.cell >= 0 && h.cell != s.cell {
+		drawbacks |= drawbackOtherCell
+	}
 	if s.best == nil || cmp.Or(cmp.Compare(drawbacks, s.bestDrawbacks), rankAfterMove.compare(s.bestRank)) < 0 {
 		s.best, s.bestDrawbacks, s.bestRank = h, drawbacks, rankAfterMove
 	}
-	return drawbacks == 0
+	return drawbacks <= s.minDrawbacks
 }
 
-func (s *search) hasHostWithoutDrawback() bool { return s.best != nil && s.bestDrawbacks == 0 }
+func (s *search) hasHostWithoutDrawback() bool {
+	return s.best != nil && s.bestDrawbacks <= s.minDrawbacks
+}
+
+// compareCell shows s the best hosts of each tier in one cell of p.
+func (s *search) compareCell(p *pool, cell int) {
+	pivot := &Host{cell: cell}
+	for tier := TierPatched; tier <= TierSuspect; tier++ {
+		if s.hasHostWithoutDrawback() && s.bestRank.tier < tier {
+			return
+		}
+		visitCount, comparisonCount := 0, 0
+		pivot.rank.tier = tier
+		p.byRank.Ascend(pivot, func(h *Host) bool {
+			// A move never lowers a host's rank.
+			if h.cell != cell || h.rank.tier != tier || s.hasHostWithoutDrawback() && h.rank.compare(s.bestRank) >= 0 {
+				return false
+			}
+			if visitCount++; s.compareHost(h) {
+				comparisonCount++
+			}
+			return visitCount < maxVisitCount && comparisonCount < maxComparisonCount
+		})
+	}
+}
 
 // Choose returns the best host for v as the hosts would be after the move, or an *Error. It prefers
 // one that is not avoided, then one that is not suspect, then a failure domain without a VM of
-// v's group, and then the lowest tier and load. It ignores v's own reservation, and changes nothing.
+// v's group, then v's cell, and then the lowest tier and load. It ignores v's own reservation, and changes nothing.
 func (f *Fleet) Choose(v *VM, restrictions Restrictions) (chosen *Host, err error) {
 	f.Simulate(func() {
 		f.Release(v)
@@ -185,19 +219,20 @@ func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error
 	if emptiest, _ := p.byFreeBytes.Max(); emptiest.GetFreeBytes() < v.Spec.MemoryBytes {
 		return nil, &Error{VM: v, cause: causeMemory}
 	}
-	s := &search{request: newRequest(v, restrictions)}
-	for tier := TierPatched; tier <= TierSuspect; tier++ {
-		visitCount, comparisonCount := 0, 0
-		p.byRank.Ascend(&Host{rank: rank{tier: tier}}, func(h *Host) bool {
-			// A move never lowers a host's rank.
-			if h.rank.tier != tier || s.hasHostWithoutDrawback() && h.rank.compare(s.bestRank) >= 0 {
-				return false
+	s := &search{request: newRequest(v, restrictions), cell: -1}
+	if v.Spec.Id != 0 {
+		s.cell = f.layout.GetIndex(cells.GetVMKey(v.Spec.Id))
+		s.compareCell(p, s.cell)
+	}
+	if !s.hasHostWithoutDrawback() {
+		if s.cell >= 0 && f.layout.GetCount() > 1 {
+			s.minDrawbacks = drawbackOtherCell
+		}
+		for cell := range f.layout.GetCount() {
+			if cell != s.cell {
+				s.compareCell(p, cell)
 			}
-			if visitCount++; s.compareHost(h) {
-				comparisonCount++
-			}
-			return visitCount < maxVisitCount && comparisonCount < maxComparisonCount
-		})
+		}
 	}
 	visitCount := 0
 	p.byFreeBytes.Reverse(func(h *Host) bool {

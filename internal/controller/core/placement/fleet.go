@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/cells"
 )
 
 // Tier orders the hosts that can take a VM. Their load orders them within a tier.
@@ -55,8 +56,10 @@ type Host struct {
 	boundVMs, reservedVMs []*VM
 	usedBytes             uint64
 	usedVCPUs             uint32
-	// rank is its key in pool.byRank.
-	rank rank
+	// cell and rank are its key in pool.byRank.
+	cell    int
+	rank    rank
+	cellKey cells.Key
 }
 
 // VM is a VM's use of hosts. The caller sets Spec and Group before it passes the VM to Fleet.SetBoot.
@@ -90,6 +93,7 @@ func (r *Restrictions) ExcludesHost(h *Host) bool {
 type Fleet struct {
 	getRestrictions func(*VM) Restrictions
 	pools           map[string]*pool
+	layout          cells.Layout
 	profiles
 	// undoLog reverts the changes of the trialDepth calls of Try that are open.
 	undoLog    []func()
@@ -125,7 +129,7 @@ func newPool() *pool {
 		}, btree.Options{NoLocks: true})
 	}
 	return &pool{
-		byRank:      newIndex(func(a, b *Host) int { return a.rank.compare(b.rank) }),
+		byRank:      newIndex(func(a, b *Host) int { return cmp.Or(a.cell-b.cell, a.rank.compare(b.rank)) }),
 		byFreeBytes: newIndex(func(a, b *Host) int { return cmp.Compare(a.GetFreeBytes(), b.GetFreeBytes()) }),
 	}
 }
@@ -229,7 +233,7 @@ func (f *Fleet) reindexHost(h *Host, change func()) {
 		p = newPool()
 		f.pools[h.Pool] = p
 	}
-	h.rank = h.computeRank(nil)
+	h.cell, h.rank = f.layout.GetIndex(h.cellKey), h.computeRank(nil)
 	p.byRank.Set(h)
 	p.byFreeBytes.Set(h)
 	p.freeBytes += h.GetFreeBytes()
@@ -240,9 +244,33 @@ func (f *Fleet) UpdateHost(h *Host, properties Properties) {
 	if h.Offer != properties.Offer && !properties.IsCordoned {
 		f.classVersion++
 	}
+	if h.Name != properties.Name {
+		h.cellKey = cells.HashName(properties.Name)
+	}
 	if h.Properties != properties {
 		f.applyChange(h, nil, func() { h.Properties = properties })
 	}
+}
+
+// SetCells changes the number of cells. No call of Try may be open.
+func (f *Fleet) SetCells(layout cells.Layout) {
+	if layout == f.layout {
+		return
+	}
+	f.layout = layout
+	for _, p := range f.pools {
+		for _, h := range p.byRank.Items() {
+			f.reindexHost(h, func() {})
+		}
+	}
+}
+
+// GetCells returns the argument of SetCells.
+func (f *Fleet) GetCells() cells.Layout { return f.layout }
+
+// IsInCell reports whether v belongs to the cell of h.
+func (f *Fleet) IsInCell(v *VM, h *Host) bool {
+	return f.layout.GetIndex(cells.GetVMKey(v.Spec.Id)) == f.layout.GetIndex(h.cellKey)
 }
 
 // SetState is UpdateHost for two of the properties.

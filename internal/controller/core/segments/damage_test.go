@@ -27,3 +27,5 @@ func TestReplacedVoterThatIsAnAbsentLearnerIsStillAwaited(t *testing.T) {
 	}
 	require.Contains(t, m.listAbsentDirectories(g), previous)
 }
+
+func (clockEnvironment) CountHosts() int { return 0 }

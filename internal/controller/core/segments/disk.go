@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
@@ -36,14 +37,15 @@ func newCapacityError(domainCount int) error {
 
 // CheckCapacity returns an error unless PlaceSegments can succeed for an empty disk.
 func (m *Manager) CheckCapacity() error {
-	_, err := m.chooseNewMembers(func(s *Store) bool { return s.hasSpace(0, newDiskShare) })
+	_, err := m.chooseNewMembers(0, func(s *Store) bool { return s.hasSpace(0, newDiskShare) })
 	return err
 }
 
 // PlaceSegments gives the record of a new disk its segments, on stores that have space for
-// dataBytes wherever in the disk those are. It changes nothing else.
-func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
-	segmentCount := m.chooseLayout(value)
+// dataBytes wherever in the disk those are. It prefers the cell of key, and changes no other record.
+func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64, key cells.Key) error {
+	m.updateCells()
+	segmentCount := m.chooseLayout(value, key)
 	segmentBytes := getSegmentBytes(value, segmentCount)
 	// Each choice must see the load of the earlier segments, before AddDisk counts it.
 	plannedBytes, load := map[*Store]int64{}, getLoad(segmentBytes)
@@ -53,7 +55,7 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64) error {
 		}
 	}()
 	for range segmentCount {
-		members, err := m.chooseNewMembers(func(s *Store) bool {
+		members, err := m.chooseNewMembers(key, func(s *Store) bool {
 			return s.hasSpace(min(plannedBytes[s]+segmentBytes, int64(dataBytes)), newDiskShare)
 		})
 		if err != nil {

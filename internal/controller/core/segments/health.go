@@ -175,6 +175,7 @@ func (m *Manager) checkHealth() {
 	m.healthCheckTime = m.config.GetTime()
 	m.scheduleAfter(healthCheckInterval, m.checkHealth)
 	m.logWaitingSegments()
+	m.updateCells()
 	stores := slices.DeleteFunc(m.stores.Values(), func(s *Store) bool { return !s.IsInService() })
 	if len(stores) == 0 {
 		return
@@ -198,7 +199,15 @@ func (m *Manager) checkHealth() {
 		}
 		m.queueEviction(s)
 	}
-	m.rebalanceStores(stores)
+	storesByCell := make([][]*Store, m.layout.GetCount())
+	for _, s := range stores {
+		index := m.layout.GetIndex(s.cellKey)
+		storesByCell[index] = append(storesByCell[index], s)
+	}
+	for _, cellStores := range storesByCell {
+		m.rebalanceStores(cellStores)
+	}
+	m.limitLinks(stores)
 }
 
 func (m *Manager) countSlowLinks(stores []*Store) {

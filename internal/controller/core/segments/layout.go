@@ -3,6 +3,7 @@ package segments
 import (
 	"math/bits"
 
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
@@ -48,17 +49,18 @@ func getStripeCount(sizeBytes uint64, storeCount int, capacityBytes uint64) int 
 }
 
 // chooseLayout sets the layout of a new disk, and returns its number of segments.
-func (m *Manager) chooseLayout(value *record.Disk) int {
+func (m *Manager) chooseLayout(value *record.Disk, key cells.Key) int {
+	order := m.listOrders(key)[0]
 	if value.SizeBytes <= minStripeCount*minSegmentBytes || !m.config.IsFeatureEnabled(feature.StripedDisks) {
-		value.SegmentBytes = GetSegmentBytes(value.SizeBytes, m.storeOrder.Len(), uint64(m.counts.Segments))
+		value.SegmentBytes = GetSegmentBytes(value.SizeBytes, order.Len(), uint64(m.counts.Segments))
 		return int(divideRoundingUp(value.SizeBytes, value.SegmentBytes))
 	}
 	var capacityBytes uint64
-	if s, exists := m.storeOrder.Min(); exists {
+	if s, exists := order.Min(); exists {
 		capacityBytes = s.heartbeat.GetCapacityBytes()
 	}
 	value.StripeBytes = vdisk.StripeBytes
-	return getStripeCount(value.SizeBytes, m.storeOrder.Len(), capacityBytes)
+	return getStripeCount(value.SizeBytes, order.Len(), capacityBytes)
 }
 
 // getSegmentBytes returns the size that placement assumes for each of the segmentCount segments of value.

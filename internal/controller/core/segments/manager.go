@@ -21,6 +21,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
@@ -45,6 +46,9 @@ type Environment interface {
 	EndOverdueGrant(diskID uint64)
 	// IsDiskUnusedSince reports whether the disk has no user, and has had no grant above grantNumber.
 	IsDiskUnusedSince(diskID uint64, grantNumber uint32) bool
+	// GetDiskUser returns the host on which the disk's VM runs, or "", and that VM's key.
+	GetDiskUser(diskID uint64) (hostName string, key cells.Key)
+	CountHosts() int
 	IsFeatureEnabled(f feature.Feature) bool
 	// IsDiskDeleted reports whether there is proof that the disk was deleted.
 	IsDiskDeleted(diskID uint64) bool
@@ -72,6 +76,8 @@ type Config struct {
 	MaxRebuilds int
 	// MinRebalanceBytes is what a store must lack of its share to take replicas from others. Zero selects the default.
 	MinRebalanceBytes int64
+	// MaxCellHostCount is the maxHostCount of cells.NewLayout.
+	MaxCellHostCount int
 }
 
 // Counts are kept current, so that the cluster's status needs no scan.
@@ -91,9 +97,8 @@ type Manager struct {
 	stores btree.Map[string, *Store]
 	// incarnations has the store of each current or former incarnation.
 	incarnations map[uint64]*Store
-	// storeOrder has the stores that can take a replica, least loaded first.
-	storeOrder *btree.BTreeG[*Store]
-	surveys    map[uint64]*Survey
+	cellState
+	surveys map[uint64]*Survey
 	// unreportedStores have not been present in this term, and nobody has given up their data.
 	unreportedStores btree.Set[string]
 	// orphanDiskIDs has every disk that some store has had among its orphans.
@@ -125,9 +130,9 @@ func New(config Config, stores []*record.Store) *Manager {
 		config: config, disks: map[uint64]*Disk{},
 		incarnations: map[uint64]*Store{}, surveys: map[uint64]*Survey{}, orphanDiskIDs: map[uint64]bool{},
 		unsharedGroups: map[*group]bool{}, sharedGroups: map[record.SegmentKey]*group{}, sharedGroupsByRecord: map[*record.Segment]*group{}, copysets: map[copysetKey]*copyset{},
-		storeOrder:      btree.NewBTreeGOptions(isStorePreferred, btree.Options{NoLocks: true}),
 		healthCheckTime: config.GetTime(), waitLogTime: config.GetTime(),
 	}
+	m.updateCells()
 	for _, value := range stores {
 		m.addStore(value)
 	}

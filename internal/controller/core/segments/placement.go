@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -118,15 +119,16 @@ func isStorePreferred(a, b *Store) bool {
 	return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.tieBreaker, b.tieBreaker), cmp.Compare(a.Name, b.Name)) < 0
 }
 
-// updateStoreOrder changes the store's load, and its entry in storeOrder.
+// updateStoreOrder changes the store's load, and its entry in the storeOrder of its cell.
 func (m *Manager) updateStoreOrder(s *Store, delta int64) {
+	order := m.listOrders(s.cellKey)[0]
 	if s.isOrdered {
-		m.storeOrder.Delete(s)
+		order.Delete(s)
 	}
 	s.load += delta
 	if s.isOrdered = s.canWrite() && !s.IsRemoved; s.isOrdered {
 		s.tieBreaker = computeTieBreaker(s)
-		m.storeOrder.Set(s)
+		order.Set(s)
 	}
 }
 
@@ -139,17 +141,21 @@ func computeTieBreaker(s *Store) uint64 {
 	return rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(s.Name))), uint64(s.load)).Uint64()
 }
 
-// extendMembers adds the least loaded stores that isAllowed accepts, each in a failure domain of
-// its own, until there are three members. It prefers those that are responsive.
-func (m *Manager) extendMembers(members []*Store, isAllowed func(*Store) bool) []*Store {
+// extendMembers adds the least loaded stores that isAllowed accepts, each in a failure domain of its
+// own, until there are three members. It prefers those that are responsive, and then the first of orders.
+func (m *Manager) extendMembers(members []*Store, orders []*storeOrder, isAllowed func(*Store) bool) []*Store {
 	for _, isStrict := range [...]bool{true, false} {
-		m.storeOrder.Scan(func(candidate *Store) bool {
-			if len(members) < vdisk.ReplicaCount && (!isStrict || m.isPreferredTarget(candidate)) &&
-				!slices.ContainsFunc(members, candidate.sharesDomain) && isAllowed(candidate) {
-				members = append(members, candidate)
+		for _, order := range orders {
+			if len(members) == vdisk.ReplicaCount {
+				return members
 			}
-			return len(members) < vdisk.ReplicaCount
-		})
+			order.Scan(func(candidate *Store) bool {
+				if (!isStrict || m.isPreferredTarget(candidate)) && !slices.ContainsFunc(members, candidate.sharesDomain) && isAllowed(candidate) {
+					members = append(members, candidate)
+				}
+				return len(members) < vdisk.ReplicaCount
+			})
+		}
 	}
 	return members
 }
@@ -160,14 +166,14 @@ func (m *Manager) mayStop(s *Store) bool {
 }
 
 // chooseNewMembers returns the members of a new segment among the stores that hasSpace accepts. At most one may stop.
-func (m *Manager) chooseNewMembers(hasSpace func(*Store) bool) ([]*Store, error) {
+func (m *Manager) chooseNewMembers(key cells.Key, hasSpace func(*Store) bool) ([]*Store, error) {
 	isAllowed := func(s *Store) bool { return hasSpace(s) && !m.mayStop(s) }
-	members := m.extendMembers(nil, isAllowed)
+	members := m.extendMembers(nil, m.listOrders(key), isAllowed)
 	if len(members) == vdisk.ReplicaCount {
-		return m.limitCopysets(members, isAllowed), nil
+		return m.limitCopysets(members, func(s *Store) bool { return m.isInCell(s, members[0].cellKey) && isAllowed(s) }), nil
 	}
 	stableCount := len(members)
-	switch members = m.extendMembers(members, hasSpace); {
+	switch members = m.extendMembers(members, m.listOrders(key), hasSpace); {
 	case len(members) < vdisk.ReplicaCount:
 		return nil, newCapacityError(len(members))
 	case stableCount < vdisk.Quorum:
@@ -189,9 +195,9 @@ func (m *Manager) canReplace(g *group, slot int, s *Store) bool {
 }
 
 // findTarget returns the preferred store for slot among those that isAllowed accepts, or nil.
-func (m *Manager) findTarget(g *group, slot int, isAllowed func(*Store) bool) *Store {
+func (m *Manager) findTarget(g *group, slot int, orders []*storeOrder, isAllowed func(*Store) bool) *Store {
 	first, second := g.getPeers(slot)
-	members := m.extendMembers([]*Store{first.store, second.store}, func(s *Store) bool { return isAllowed(s) && m.canReplace(g, slot, s) })
+	members := m.extendMembers([]*Store{first.store, second.store}, orders, func(s *Store) bool { return isAllowed(s) && m.canReplace(g, slot, s) })
 	if len(members) < vdisk.ReplicaCount {
 		return nil
 	}
@@ -203,10 +209,11 @@ func (m *Manager) findTarget(g *group, slot int, isAllowed func(*Store) bool) *S
 func (m *Manager) chooseTarget(g *group, slot int) *Store {
 	source, liveBytes := g.replicas[slot].store, g.getLiveBytes()
 	hasSpace := func(s *Store) bool { return s.hasSpace(liveBytes, moveShare) }
-	if source.IsRemoved && m.findTarget(g, slot, hasSpace) == nil {
+	orders := m.listOrders(source.cellKey)
+	if source.IsRemoved && m.findTarget(g, slot, orders, hasSpace) == nil {
 		hasSpace = func(s *Store) bool { return s.hasSpace(liveBytes, s.getMoveShare(source)) }
 		isLargeEnough := func(s *Store) bool { return s.hasSpace(liveBytes-s.getLiveBytes(), moveShare) }
-		if s := m.findTarget(g, slot, isLargeEnough); s != nil {
+		if s := m.findTarget(g, slot, orders, isLargeEnough); s != nil {
 			s.spaceRequestTime = m.config.GetTime()
 		}
 	}
@@ -221,7 +228,11 @@ func (m *Manager) chooseTarget(g *group, slot int) *Store {
 			return nil
 		}
 	}
-	return m.findTarget(g, slot, func(s *Store) bool { return s.incomingCount < maxIncomingCount && hasSpace(s) })
+	if len(orders) > 1 && m.findTarget(g, slot, orders[:1], func(s *Store) bool { return m.isPreferredTarget(s) && hasSpace(s) }) != nil {
+		// The segment waits for a slot in its own cell.
+		orders = orders[:1]
+	}
+	return m.findTarget(g, slot, orders, func(s *Store) bool { return s.incomingCount < maxIncomingCount && hasSpace(s) })
 }
 
 // findMove returns the ends of the group's running or proposed move. The target is nil if there is none.

@@ -40,7 +40,7 @@ func (m *Manager) isStable(s *Store) bool {
 	return s.isResponsive() && !s.IsRemoved && !m.isSilent(s) && m.getTimeSince(s.connectTime) >= stableSessionTime && !m.isOutagePlanned(s) && !m.mayStop(s)
 }
 
-// rebalanceStores runs with each health check.
+// rebalanceStores runs with each health check, for the stores of each cell.
 func (m *Manager) rebalanceStores(stores []*Store) {
 	var liveBytes, capacityBytes float64
 	var candidates []*Store
@@ -60,7 +60,18 @@ func (m *Manager) rebalanceStores(stores []*Store) {
 	}
 }
 
-// fillStore starts moves to target. Half of its slots stay free for rebuilds.
+// getMaxOptionalMoveCount keeps half of a target's slots free for rebuilds.
+func (m *Manager) getMaxOptionalMoveCount() int { return max(m.config.MaxRebuilds/2, 1) }
+
+// startOptionalMove requires that the segment's group is shared.
+func (m *Manager) startOptionalMove(id segmentID, slot int, target *Store) {
+	g := m.splitSegment(id)
+	g.replicas[slot].store.departingBytes += id.getLiveBytes()
+	m.startElection(g, g.newJointSuccessor(slot, target), 0)
+	m.updateMove(g)
+}
+
+// fillStore starts moves to target.
 func (m *Manager) fillStore(target *Store, sources []*Store, meanShare float64) {
 	capacityBytes, goalShare := float64(target.heartbeat.CapacityBytes), min(rebalanceShare*meanShare, newDiskShare)
 	needsData := func() bool {
@@ -68,16 +79,13 @@ func (m *Manager) fillStore(target *Store, sources []*Store, meanShare float64) 
 		return share < goalShare && (meanShare-share)*capacityBytes >= float64(m.config.MinRebalanceBytes)
 	}
 	isActive := target.missingBytes > 0
-	for needsData() && target.incomingCount < max(m.config.MaxRebuilds/2, 1) && target.canWrite() && m.isPreferredTarget(target) && m.isStable(target) {
+	for needsData() && target.incomingCount < m.getMaxOptionalMoveCount() && target.canWrite() && m.isPreferredTarget(target) && m.isStable(target) {
 		id, slot := m.findRebalanceMove(target, sources, meanShare)
 		if id.disk == nil {
 			break
 		}
 		testhook.MarkBranch("controller.rebalance")
-		g := m.splitSegment(id)
-		g.replicas[slot].store.departingBytes += id.getLiveBytes()
-		m.startElection(g, g.newJointSuccessor(slot, target), 0)
-		m.updateMove(g)
+		m.startOptionalMove(id, slot, target)
 		isActive = true
 	}
 	if target.missingBytes = 0; isActive && target.incomingCount > 0 {

@@ -97,9 +97,10 @@ func (m *Manager) completeRecoveredMembers(recovered *groupRecovery) error {
 	hasSpace := func(s *Store) bool {
 		return !s.hasDeletedDisk(id.disk) && (g.hasMember(s) || s.hasSpace(id.getLiveBytes(), moveShare))
 	}
-	recovered.members = m.extendMembers(recovered.members, func(s *Store) bool { return hasSpace(s) && !m.mayStop(s) })
+	orders := m.listOrders(g.replicas[0].store.cellKey)
+	recovered.members = m.extendMembers(recovered.members, orders, func(s *Store) bool { return hasSpace(s) && !m.mayStop(s) })
 	stableCount := len(recovered.members)
-	recovered.members = m.extendMembers(recovered.members, hasSpace)
+	recovered.members = m.extendMembers(recovered.members, orders, hasSpace)
 	if len(recovered.members) < vdisk.ReplicaCount {
 		return fmt.Errorf("segment %d of disk %q needs connected store nodes with free space in %d failure domains, and there are %d: %s",
 			id.index, id.disk.Name, vdisk.ReplicaCount, len(recovered.members), g.describeProblem())

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/testhook"
@@ -24,6 +25,9 @@ type Store struct {
 	writes *writes.Group
 	storeHealth
 	rebalanceState
+	cellKey cells.Key
+	// foreignSegments are to move to the cells of their VMs.
+	foreignSegments []segmentID
 
 	// session is zero unless the store is admitted.
 	session uint64
@@ -81,7 +85,7 @@ func (s *Store) newMember(version uint32) *record.Member {
 }
 
 func (m *Manager) addStore(value *record.Store) *Store {
-	s := &Store{Store: value, writes: m.config.Writes, savedLogPosition: value.Position.GetLogPosition()}
+	s := &Store{Store: value, cellKey: cells.HashName(value.Name), writes: m.config.Writes, savedLogPosition: value.Position.GetLogPosition()}
 	s.absenceTime = m.config.GetTime()
 	s.loadHealth()
 	m.stores.Set(s.Name, s)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/text"
 	"drainless/internal/platform/sliceset"
 
@@ -30,6 +31,7 @@ func (v *VM) getPlacement() *placement.VM {
 
 // UpdatePlacement passes the host's current state to the fleet.
 func (s *Scheduler) UpdatePlacement(h *Host) {
+	s.fleet.SetCells(cells.NewLayout(s.environment.CountHosts(), s.config.MaxCellHostCount))
 	wasAvailable, previousOffer := h.load.IsAvailable(), h.load.Offer
 	s.fleet.UpdateHost(&h.load, placement.Properties{
 		Name: h.Name, Pool: h.getPool(), FailureDomain: h.FailureDomain, MemoryBytes: h.MemoryBytes, CPUCount: h.CpuCount,
@@ -104,6 +106,20 @@ func (s *Scheduler) ChooseHost(v *VM, requestedName string, avoidedNames []strin
 		return nil, err
 	}
 	return s.environment.GetHost(chosen.Name), nil
+}
+
+// NewVMID returns the id of a new VM, which decides its cell. That is the cell of diskKey if it
+// is not nil, else of hostName if that is set, and else of the host that ChooseHost prefers for v.
+func (s *Scheduler) NewVMID(v *VM, hostName string, diskKey *cells.Key) uint64 {
+	key := cells.HashName(hostName)
+	if diskKey != nil {
+		key = *diskKey
+	} else if hostName == "" {
+		if h, err := s.ChooseHost(v, "", nil); err == nil {
+			key = cells.HashName(h.Name)
+		}
+	}
+	return s.fleet.GetCells().MoveID(s.environment.NewID(), key)
 }
 
 // CheckHostCapacity returns why h, which an operator has named, cannot take the VM.

@@ -31,6 +31,8 @@ type Config struct {
 	CheckHandoffOptions func(*apiv1.VmSpec, *apiv1.HandoffOptions) error
 	// MaxMigrations bounds the open attempts of all drains and waves together. Zero is no limit.
 	MaxMigrations int
+	// MaxCellHostCount is the maxHostCount of cells.NewLayout.
+	MaxCellHostCount int
 }
 
 // Scheduler is the state of one leader's term. It is not safe for concurrent use.
