@@ -17,7 +17,7 @@ type profile struct {
 	hostCount, storeCount int
 	// hasTwoSegments puts a segment boundary between the blocks that the guest uses.
 	hasTwoSegments bool
-	// isStriped instead puts the end of a row of stripes there. Only a test sets it.
+	// isStriped instead puts the end of a row of stripes there.
 	isStriped     bool
 	hasEventIndex bool
 	// firstRingIndex makes the ring indexes wrap around in some runs.
@@ -103,5 +103,14 @@ func drawProfile(s *storetest.Scheduler) profile {
 	// A recovery needs a VM that stays down.
 	p.hasAutoRestart, p.hasRestoreAcrossStop = s.DrawChance(0.3) && !p.hasDiskRecovery, s.DrawChance(0.5)
 	p.hasWaves, p.sharesMachines, p.hasExternalEtcd = s.DrawChance(0.5), s.DrawChance(0.5), s.DrawChance(0.2)
+	return p
+}
+
+// One seed in stripedSeedInterval has a striped disk, whose four segments often share a replica group in the controller.
+const stripedSeedInterval = 10
+
+func drawStripedProfile(s *storetest.Scheduler) profile {
+	p := drawProfile(s)
+	p.isStriped, p.hasDiskRecovery = true, false
 	return p
 }

@@ -99,6 +99,9 @@ type world struct {
 
 // Run simulates one seed. It writes the events to traceOutput, which may be nil.
 func Run(seed uint64, traceOutput io.Writer) Result {
+	if seed%stripedSeedInterval == 0 {
+		return runWithProfile(seed, traceOutput, drawStripedProfile)
+	}
 	return runWithProfile(seed, traceOutput, drawProfile)
 }
 
