@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 	"unsafe"
+
+	"drainless/internal/virtio/inflight"
 )
 
 // SlowRequestLatency is the timeout of a database's clients.
@@ -76,9 +78,9 @@ type meter struct {
 	reads, writes  Histogram
 }
 
-// GetIntakeTimeBytes returns the size of Config.IntakeTimes for rings of up to ringSize entries.
+// GetIntakeTimeBytes returns the size of Config.IntakeTimes for a Config.Log of GetLogBytes(queueCount, ringSize).
 func GetIntakeTimeBytes(queueCount, ringSize int) int {
-	return queueCount * ringSize * int(unsafe.Sizeof(time.Duration(0)))
+	return queueCount * inflight.GetFittingRingSize(queueCount, GetLogBytes(queueCount, ringSize)) * int(unsafe.Sizeof(time.Duration(0)))
 }
 
 func newMeter(config Config, ringSize int) meter {

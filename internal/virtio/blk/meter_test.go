@@ -111,3 +111,16 @@ func TestCarriedRequestsKeepTheirAgesOnAnotherClock(t *testing.T) {
 	f.storage.CompleteAll()
 	require.Equal(t, blk.Impact{Stall: 235 * time.Millisecond, MaxLatency: 235 * time.Millisecond, RequestCount: 2, SlowRequestCount: 1}, f.device.TakeImpact())
 }
+
+func TestIntakeTimesFitTheLogOfEveryQueueSize(t *testing.T) {
+	for _, queueCount := range []int{1, 3, 8} {
+		for queueSize := 1; queueSize <= blk.MaxQueueSize; queueSize *= 2 {
+			device, err := blk.New(blk.Config{
+				SizeBytes: 1 << 20, QueueCount: queueCount, QueueSize: queueSize, Storage: blktest.NewHeldStorage(),
+				Log: make([]byte, blk.GetLogBytes(queueCount, queueSize)), IntakeTimes: make([]byte, blk.GetIntakeTimeBytes(queueCount, queueSize)),
+			})
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, device.GetMaxRingSize(), queueSize)
+		}
+	}
+}

@@ -68,6 +68,15 @@ func GetBytes(queueCount, queueSize int) int {
 	return cacheLineBytes + queueCount*getQueueBytes(queueSize)
 }
 
+// GetFittingRingSize returns the largest ring size for a log of logBytes. Padding can make it exceed the argument of GetBytes.
+func GetFittingRingSize(queueCount, logBytes int) int {
+	ringSize := MaxQueueSize
+	for ringSize > 1 && GetBytes(queueCount, ringSize) > logBytes {
+		ringSize /= 2
+	}
+	return ringSize
+}
+
 // Open uses bytes, which must be 8-byte aligned, as a log. It formats a region
 // of zeroes for the largest rings that fit, and refuses one of another version or geometry.
 func Open(bytes []byte, queueCount, queueSize int) (*Log, error) {
@@ -83,10 +92,7 @@ func Open(bytes []byte, queueCount, queueSize int) (*Log, error) {
 	}
 	guestmem.Prefault(bytes)
 	header := (*logHeader)(pointer)
-	fittingSize := MaxQueueSize
-	for GetBytes(queueCount, fittingSize) > len(bytes) {
-		fittingSize /= 2
-	}
+	fittingSize := GetFittingRingSize(queueCount, len(bytes))
 	if header.magic.Load() == 0 {
 		header.version, header.queueCount, header.queueSize = FormatVersion, uint16(queueCount), uint16(fittingSize)
 		header.magic.Store(logMagic)
