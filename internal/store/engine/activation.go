@@ -125,6 +125,7 @@ func (e *Engine) activateIndex() {
 	})
 	for s := range x.iterateSegments() {
 		x.livePageCount += s.livePageCount
+		x.queueFolding(s)
 		for _, reference := range s.unsettled.order {
 			if node := x.nodes.get(reference); x.isExtraReference(s, node) {
 				x.sharePage(node.location)

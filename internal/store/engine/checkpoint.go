@@ -107,7 +107,7 @@ func (e *Engine) advanceCheckpoint() (bool, error) {
 
 func (e *Engine) startCheckpoint() error {
 	e.record = appendBlob(append(e.record[:0], byte(recordCheckpointStart)), e.index.pagedSlots)
-	e.record = appendScrubCursorRecord(e.record, e.index.scrubCursor)
+	e.record = e.index.appendLayerTables(appendScrubCursorRecord(e.record, e.index.scrubCursor))
 	if err := e.appendImage(appendNodeRecord(e.record, e.index.incarnation, e.index.bootCount, e.index.nodeMetadata)); err != nil {
 		return err
 	}
@@ -124,6 +124,7 @@ func (e *Engine) startCheckpoint() error {
 			e.checkpoint.remaining = append(e.checkpoint.remaining, s)
 		}
 	}
+	moveLayersLast(e.checkpoint.remaining)
 	return nil
 }
 
@@ -194,6 +195,7 @@ func (e *Engine) resumeCheckpoint() {
 			progress.remaining = append(progress.remaining, s)
 		}
 	}
+	moveLayersLast(progress.remaining[encodeBool(progress.hasSegmentImage):])
 	e.checkpoint = progress
 }
 

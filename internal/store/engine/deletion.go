@@ -13,6 +13,7 @@ type detachedEntries struct {
 
 // deleteSegment leaves the chunks to releaseDeletedChunks, except during replay.
 func (x *index) deleteSegment(s *segment) {
+	x.setLayers(s, nil)
 	x.dropUnsettled(s, matchEveryVersion)
 	x.imageBytes -= segmentImageBytes + len(s.metadata)
 	delete(x.segments, s.key)

@@ -39,6 +39,9 @@ type segment struct {
 	// groups holds the settled versions, ordered by index.
 	groups    []chunkGroup
 	unsettled unsettledSet
+	// layers is ordered by cut, and is never modified in place. The chunks of a folding layer before foldedChunkCount are empty.
+	layers           []layer
+	foldedChunkCount uint64
 	// livePageCount is the number of pages of data.
 	livePageCount int
 	// hasLostVersions is set once a version has been stored without data.
@@ -89,6 +92,8 @@ type index struct {
 	// with a damaged page. A reference whose chunk lacks the matching flag is obsolete.
 	mergeQueue, resolveQueue, rewriteQueue []chunkReference
 	minMergeWeight, queuedWeight           int
+	// foldQueue has the segments that may have a folding layer.
+	foldQueue []*segment
 	// pagedSlots has the files that a paged entry may refer to.
 	pagedSlots slotSet
 
@@ -186,7 +191,7 @@ func (x *index) putBlock(s *segment, block uint64, stored entry, isSettled bool)
 		x.applyMutations(s, Extent{Version: stored.version, FirstBlock: block, BlockCount: 1})
 	}
 	if isSettled || !s.watermark.Less(stored.version) {
-		x.putSettled(s, block, stored, true)
+		x.settleEntry(s, block, stored, true)
 	} else {
 		x.putUnsettled(s, block, stored)
 	}
@@ -198,7 +203,7 @@ func (x *index) putZero(s *segment, extent Extent, isSettled bool) {
 		x.applyMutations(s, extent)
 	}
 	if isSettled || !s.watermark.Less(extent.Version) {
-		x.putSettledZero(s, extent)
+		x.putSettledZero(s.findLayer(extent.Version), extent)
 	} else {
 		x.putUnsettledZero(s, extent)
 	}

@@ -10,6 +10,8 @@ type pendingLookup struct {
 	load   pageLoad
 	// blocks is empty once the lookup is complete.
 	blocks []deferredBlock
+	// isLayered is set if a block may have several of them.
+	isLayered bool
 }
 
 // deferredBlock is what memory had about a paged block when its read began.
@@ -29,6 +31,10 @@ func (e *Engine) selectVersions(s *segment, view View, read *PendingRead) {
 	}
 	if !view.isSettledOnly {
 		e.index.selectUnsettled(s, view, read.firstBlock, read.blocks)
+	}
+	if len(s.layers) > 0 {
+		e.selectLayeredVersions(s, view, read)
+		return
 	}
 	var c *chunk
 	for i := range read.blocks {
@@ -126,6 +132,10 @@ func (r PendingRead) applyPaged(deferred *deferredBlock) {
 	}
 	paged := pages.contents[deferred.pageIndex].getEntry(getOffset(r.firstBlock+uint64(deferred.position)), deferred.moved)
 	if deferred.buffered.replaces(&paged) {
+		return
+	}
+	if r.lookup.isLayered {
+		r.applyLayeredPaged(deferred, paged)
 		return
 	}
 	if isZeroVersion(block.Version) || block.Version != deferred.unsettledVersion {

@@ -27,8 +27,15 @@ func (e *Engine) ListLost(key SegmentKey) (lost []CorruptBlock) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	s := e.getSegment(key)
+	for position := -1; position < len(s.layers); position++ {
+		lost = e.index.appendLost(lost, s.getLayer(position))
+	}
+	return lost
+}
+
+func (x *index) appendLost(lost []CorruptBlock, s *segment) []CorruptBlock {
 	if !s.hasLostVersions {
-		return nil
+		return lost
 	}
 	for c := range s.iterateChunks(0, maxChunkCount) {
 		for stored := range c.iterateEntries(nil) {
@@ -38,7 +45,7 @@ func (e *Engine) ListLost(key SegmentKey) (lost []CorruptBlock) {
 		}
 	}
 	for _, reference := range s.unsettled.order {
-		if node := e.index.nodes.get(reference); node.location == lostLocation {
+		if node := x.nodes.get(reference); node.location == lostLocation {
 			lost = append(lost, CorruptBlock{node.block, node.version})
 		}
 	}

@@ -186,7 +186,7 @@ const urgentStepCount = 3
 
 var maintenanceSteps = [...]func(*Engine) (hasProgressed bool, err error){
 	(*Engine).removeCopyOnWriteFile, (*Engine).adjustFreeFiles, (*Engine).advanceCheckpoint, (*Engine).resolveChunks, (*Engine).mergeChunks,
-	(*Engine).advanceScan, (*Engine).advanceCompaction, (*Engine).evictOwners,
+	(*Engine).foldLayers, (*Engine).advanceScan, (*Engine).advanceCompaction, (*Engine).evictOwners,
 }
 
 // Maintain does one bounded step of deletion, merging, checkpointing, compaction and

@@ -93,6 +93,7 @@ type modelSegment struct {
 	settled, unsettled []Extent
 	watermark          vdisk.Version
 	metadata           []byte
+	cuts               []vdisk.Cut
 }
 
 func (m model) ensureSegment(key SegmentKey) *modelSegment {
@@ -187,6 +188,9 @@ func requireModel(t testing.TB, e *Engine, m model, blocks []uint64) {
 		for _, expected := range unsettled {
 			requireBlock(t, e, key, NewVersionView(expected.version), expected)
 		}
+		if hasRandomCuts {
+			requireLayers(t, e, key, s, blocks)
+		}
 		var listed []Extent
 		var groupDigest uint64
 		groups := e.ListLevelDigests(key, 1, 0, 1)
@@ -200,7 +204,7 @@ func requireModel(t testing.TB, e *Engine, m model, blocks []uint64) {
 			settled := findHighest(block, s.settled)
 			requireBlock(t, e, key, ViewSettled, settled)
 			requireBlock(t, e, key, ViewHighest, findHighest(block, s.settled, s.unsettled))
-			if actual := findHighest(block, listed); actual != settled {
+			if actual := findHighest(block, listed); actual != settled && len(e.getSegment(key).layers) == 0 {
 				require.Equal(t, settled, actual)
 			}
 		}
@@ -257,7 +261,7 @@ func requireAccounting(t testing.TB, e *Engine) {
 		}
 		require.Equal(t, pageCount, s.livePageCount)
 		if expected.livePageCount += pageCount; !s.isDeleted {
-			expected.imageBytes += len(e.index.appendSegmentImage(nil, s))
+			expected.imageBytes += len(e.index.appendSegmentImage(nil, s)) + getLayerTableBytes(s.layers)
 		}
 	}
 	expected.nodeMetadata, expected.pagedSlots = e.index.nodeMetadata, e.index.pagedSlots

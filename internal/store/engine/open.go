@@ -71,6 +71,9 @@ func (e *Engine) recordBoot(generateRandom func() uint64) error {
 	}
 	if hasLostCommits {
 		e.index.bootCount = max(e.index.bootCount, 1)
+		if err := e.dropCutsAfterLoss(); err != nil {
+			return err
+		}
 	}
 	e.recovered = NodeState{e.index.incarnation, e.index.bootCount, e.appliedPosition}
 	if _, err := e.mutate(appendNodeRecord(nil, e.index.incarnation, e.index.bootCount+1, e.index.nodeMetadata), 0); err != nil {

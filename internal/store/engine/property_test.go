@@ -96,6 +96,9 @@ func (r *crashRun) record(position Position, err error, change func(model)) {
 func (r *crashRun) mutate() {
 	r.engine.index.droppedBlockCount = int(r.sequence%2) * deletionStepBlockCount // Half of the zero ranges detach chunks.
 	key := SegmentKey{Disk: vdisk.ID(r.random.IntN(2)), Index: uint32(r.random.IntN(5) / 4)}
+	if hasRandomCuts && r.random.IntN(16) == 0 {
+		r.changeCuts(key)
+	}
 	switch draw := r.random.IntN(200); {
 	case draw < 130:
 		extent, isSettled := r.drawExtent(), draw < 15

@@ -209,14 +209,19 @@ func (e *Engine) GetMetadata(key SegmentKey) []byte {
 func (e *Engine) GetLiveBytes(key SegmentKey) uint64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return uint64(e.getSegment(key).livePageCount) * pageBytes
+	s := e.getSegment(key)
+	pageCount := s.livePageCount
+	for _, l := range s.layers {
+		pageCount += l.livePageCount
+	}
+	return uint64(pageCount) * pageBytes
 }
 
 // ListSegments returns the keys in ascending order.
 func (e *Engine) ListSegments() []SegmentKey {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.index.listKeys()
+	return slices.DeleteFunc(e.index.listKeys(), SegmentKey.isLayer)
 }
 
 // ListUnsettled returns the unsettled writes, ordered by version, then by block.

@@ -32,6 +32,7 @@ const (
 	recordPagedMove                               // block, new location
 	recordPagedSlot                               // slot, is in index.pagedSlots
 	recordPagedLoss                               // block, version, checksum
+	recordLayerTable                              // see appendLayerTable
 )
 
 const (
@@ -184,6 +185,8 @@ func (x *index) applyRecord(d *decoder) error {
 		}
 	case recordChunkImage, recordChunkUpdate:
 		return x.applyChunkRecord(d.readBlob(), s, kind)
+	case recordLayerTable:
+		return x.applyLayerTable(d, s)
 	case recordPagedLoss:
 		return x.applyPagedLoss(d, s)
 	case recordUnpagedChunkImage:

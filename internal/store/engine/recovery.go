@@ -228,7 +228,11 @@ func (e *Engine) applyCommit(commit *storedCommit) error {
 			e.damage.RestoredBatchCount++
 		}
 	}
-	if err := e.replayRecords(commit.records, commit.batches[0].header.formatVersion); err != nil {
+	records, formatVersion := commit.records, commit.batches[0].header.formatVersion
+	if commit.cursor.isStart && formatVersion >= firstPagedFormatVersion && !e.superblock.hasLostCommits {
+		records = skipToCheckpoint(records, formatVersion)
+	}
+	if err := e.replayRecords(records, formatVersion); err != nil {
 		return fmt.Errorf("%w: commit %d: %w", ErrCorruptLog, commit.cursor.commit, err)
 	}
 	if replayed := e.index.replayed; replayed != nil && replayed.start.commit == 0 {

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"drainless/internal/rpc/vdisk"
 )
 
 const (
@@ -18,7 +20,8 @@ const (
 
 var replayBufferPool = sync.Pool{New: func() any { return new([replayBatchBytes]byte) }}
 
-// parallelReplay divides the segments among goroutines with one index each. No record concerns two segments.
+// parallelReplay divides the segments among goroutines with one index each. No record concerns two segments,
+// apart from the layers of one.
 type parallelReplay struct {
 	workers    []*replayWorker
 	goroutines sync.WaitGroup
@@ -101,7 +104,8 @@ func (e *Engine) replayRecords(records []byte, formatVersion uint32) error {
 			continue
 		}
 		d.readUint8()
-		w := r.workers[mixBits(mixBits(d.readUint64())+uint64(d.readUint32()))%uint64(len(r.workers))]
+		key := SegmentKey{Disk: vdisk.ID(d.readUint64()), Index: d.readUint32()}.getRoot()
+		w := r.workers[mixBits(mixBits(uint64(key.Disk))+uint64(key.Index))%uint64(len(r.workers))]
 		if d.skipFields(kind); d.isTruncated {
 			return errTruncatedRecord
 		}
@@ -180,7 +184,7 @@ func (d *decoder) skipFields(kind recordKind) {
 		d.readVersion()
 	case recordVoid:
 		d.readBytes(2 * versionBytes)
-	case recordSegmentImage:
+	case recordSegmentImage, recordLayerTable:
 		d.readVersion()
 		d.readBlob()
 	case recordMetadata, recordChunkImage, recordChunkUpdate:

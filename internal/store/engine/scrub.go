@@ -84,7 +84,7 @@ func (e *Engine) AdvanceScrub(maxCount int) ScrubStep {
 	case len(p.missingBlocks) > 0:
 		missing := p.missingBlocks[0]
 		p.missingBlocks = p.missingBlocks[1:]
-		return ScrubStep{Key: missing.key, Corrupt: e.Scrub(missing.key, missing.block, 1).Corrupt, PageCount: 1}
+		return ScrubStep{Key: missing.key.getRoot(), Corrupt: e.Scrub(missing.key, missing.block, 1).Corrupt, PageCount: 1}
 	case p.logCursor.commit != 0:
 		step := e.scrubLog(maxCount)
 		if p.logCursor.commit == 0 {
@@ -102,7 +102,7 @@ func (e *Engine) AdvanceScrub(maxCount int) ScrubStep {
 	if p.unsavedPageCount += result.VerifiedCount; p.unsavedPageCount >= scrubSavePageCount || len(p.remaining) == 0 {
 		e.saveScrubCursor()
 	}
-	return ScrubStep{Key: key, Corrupt: result.Corrupt, MetadataError: result.IndexError, PageCount: result.VerifiedCount}
+	return ScrubStep{Key: key.getRoot(), Corrupt: result.Corrupt, MetadataError: result.IndexError, PageCount: result.VerifiedCount}
 }
 
 // saveScrubCursor adds the position of the pass to the open commit. On a full disk

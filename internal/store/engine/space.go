@@ -198,20 +198,20 @@ func (s *space) countRefusal(purpose Purpose, err error) {
 // countNewBlocks returns the number of blocks of extent that have no version with data.
 func (x *index) countNewBlocks(s *segment, extent Extent) (blockCount int) {
 	for block := extent.FirstBlock; block < extent.getEnd(); block++ {
-		if !x.hasData(s, block) {
+		if !x.hasData(s, s.findLayer(extent.Version), block) {
 			blockCount++
 		}
 	}
 	return blockCount
 }
 
-// hasData reports whether any version of block has a page. A lost version has none.
-func (x *index) hasData(s *segment, block uint64) bool {
-	if c := s.findChunk(block / ChunkBlocks); c.isPaged(getOffset(block)) || c.getBuffered(getOffset(block)).location.hasPage() {
+// hasData reports whether any version of block that belongs in a layer of s has a page. A lost version has none.
+func (x *index) hasData(s, layer *segment, block uint64) bool {
+	if c := layer.findChunk(block / ChunkBlocks); c.isPaged(getOffset(block)) || c.getBuffered(getOffset(block)).location.hasPage() {
 		return true
 	}
 	for node := range x.iterateVersions(s, block) {
-		if node.location.hasPage() {
+		if node.location.hasPage() && s.findLayer(node.version) == layer {
 			return true
 		}
 	}
@@ -242,9 +242,9 @@ func (x *index) isOffsetByDiscards(s *segment, write *Write) bool {
 	return blockCount <= 0
 }
 
-// countStoredBlocks returns the number of settled entries in extent. It stops in the chunk that reaches enoughCount.
+// countStoredBlocks returns the number of settled entries that extent replaces. It stops in the chunk that reaches enoughCount.
 func (s *segment) countStoredBlocks(extent Extent, enoughCount int) (blockCount int) {
-	for c := range s.iterateChunks(extent.getChunkRange()) {
+	for c := range s.findLayer(extent.Version).iterateChunks(extent.getChunkRange()) {
 		if c.detail == nil {
 			continue
 		}

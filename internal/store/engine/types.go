@@ -82,6 +82,8 @@ type Write struct {
 	// IsLost, without Data, stores a version that reads as BlockCorrupt. It never
 	// replaces data of the same version, and such data replaces it.
 	IsLost bool
+	// isUnshared gives the version pages of its own.
+	isUnshared bool
 }
 
 // Extent is a run of consecutive blocks that have one version.
@@ -131,6 +133,9 @@ type Block struct {
 type View struct {
 	isSettledOnly bool
 	version       vdisk.Version
+	// top, unless it is zero, is a version in the highest layer to search. With isOneLayer no lower one is searched.
+	top        vdisk.Version
+	isOneLayer bool
 }
 
 var (
@@ -142,7 +147,9 @@ var (
 
 // NewVersionView selects exactly version, settled or not. A block that does not
 // have it reads as never written.
-func NewVersionView(version vdisk.Version) View { return View{version: version} }
+func NewVersionView(version vdisk.Version) View {
+	return View{version: version, top: version, isOneLayer: true}
+}
 
 // ChunkDigest summarizes the settled versions of one chunk. Two replicas have
 // equal digests when every block of the chunk has the same settled version. A

@@ -15,6 +15,7 @@ type UnreadableChunk struct {
 	Key       SegmentKey
 	Chunk     uint32
 	failureID uint32
+	layerKey  SegmentKey
 }
 
 // unreadableSets is guarded by the engine's mutex.
@@ -47,13 +48,13 @@ func (e *Engine) recordLoadResult(pages *loadedPages) {
 		testhook.MarkBranch("engine.index-unreadable")
 		e.unreadable.lastFailureID = max(e.unreadable.lastFailureID+1, 1)
 		set.failureID = e.unreadable.lastFailureID
-		e.unreadable.chunks = append(e.unreadable.chunks, UnreadableChunk{pages.segment.key, pages.index, set.failureID})
+		e.unreadable.chunks = append(e.unreadable.chunks, UnreadableChunk{pages.segment.key.getRoot(), pages.index, set.failureID, pages.segment.key})
 	}
 }
 
 // findUnreadableSet returns nil if the period has ended.
 func (e *Engine) findUnreadableSet(unreadable UnreadableChunk) *pageSet {
-	set := e.getSegment(unreadable.Key).findChunk(uint64(unreadable.Chunk)).getPageSet()
+	set := e.getSegment(unreadable.layerKey).findChunk(uint64(unreadable.Chunk)).getPageSet()
 	if set == nil || set.failureID != unreadable.failureID || set.current.isEmpty() {
 		return nil
 	}
@@ -77,7 +78,7 @@ func (e *Engine) HasRestoredVersions(unreadable UnreadableChunk) bool {
 	if set == nil || !set.stale.isEmpty() {
 		return false
 	}
-	c, digest := e.getSegment(unreadable.Key).findChunk(uint64(unreadable.Chunk)), uint64(0)
+	c, digest := e.getSegment(unreadable.layerKey).findChunk(uint64(unreadable.Chunk)), uint64(0)
 	for offset := range set.current.iterateOffsets() {
 		digest += blockWeights[offset] * hashVersion(c.getBuffered(offset).version)
 	}
@@ -92,7 +93,7 @@ func (e *Engine) DiscardIndexPages(unreadable UnreadableChunk) (Position, error)
 	if e.findUnreadableSet(unreadable) == nil {
 		return 0, e.failure
 	}
-	s := e.getSegment(unreadable.Key)
+	s := e.getSegment(unreadable.layerKey)
 	c := e.index.ensureChunk(s, uint64(unreadable.Chunk))
 	if err := e.reserveSpace(0, chunkImageBytes+c.detail.getImageBytes(), e.getMetadataReserve()); err != nil {
 		return 0, err
@@ -101,6 +102,7 @@ func (e *Engine) DiscardIndexPages(unreadable UnreadableChunk) (Position, error)
 	e.index.dropAllPaged(s, c)
 	e.appendRecords(appendChunkRecord(e.record[:0], recordChunkUpdate, s.key, c))
 	e.appliedPosition++
+	s = e.getSegment(unreadable.Key)
 	s.lastPosition, s.statePosition = e.appliedPosition, e.appliedPosition
 	return e.appliedPosition, nil
 }

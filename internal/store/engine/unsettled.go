@@ -130,7 +130,7 @@ func (x *index) settle(s *segment, watermark vdisk.Version) {
 	// From the highest version down, a node is near the head of its block's list.
 	for _, reference := range slices.Backward(set.order[:nodeCount]) {
 		node := x.removeNode(set, reference)
-		x.putSettled(s, node.block, node.entry, false)
+		x.settleEntry(s, node.block, node.entry, false)
 	}
 	set.order = slices.Delete(set.order, 0, nodeCount)
 	if len(set.order) == 0 && cap(set.order) > maxIdleUnsettledCapacity {
@@ -138,7 +138,7 @@ func (x *index) settle(s *segment, watermark vdisk.Version) {
 	}
 	zeroCount := 0
 	for ; zeroCount < len(set.zeros) && !watermark.Less(set.zeros[zeroCount].Version); zeroCount++ {
-		x.putSettledZero(s, set.zeros[zeroCount])
+		x.putSettledZero(s.findLayer(set.zeros[zeroCount].Version), set.zeros[zeroCount])
 	}
 	set.zeros = slices.Delete(set.zeros, 0, zeroCount)
 	x.imageBytes -= zeroCount * writeRecordBytes

@@ -89,6 +89,9 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, equalV
 	if err != nil {
 		return err
 	}
+	if write.isUnshared || len(e.getSegment(key).layers) > 0 {
+		equalVersions = nil
+	}
 	sharedPages, sharedCount := e.index.locateSharedPages(e.getSegment(key), write.FirstBlock, equalVersions)
 	if err := e.reserveDataSpace(key, write, len(write.Checksums)-sharedCount, len(record)+len(write.Checksums)*blockReferenceBytes); err != nil {
 		return err
