@@ -27,6 +27,8 @@ const (
 	// The kernel signals no acknowledgement, so a full window is read again periodically.
 	pollInterval    = 500 * time.Microsecond
 	minRateInterval = 5 * time.Millisecond
+	// Reading a socket's status waits for the write in progress, so a poll skips the writes younger than minPolledWriteTime.
+	minPolledWriteTime = 5 * time.Millisecond
 	// A write that lasts longer than maxWriteTime waits for its peer, and needs no CPU.
 	maxWriteTime = 20 * time.Millisecond
 	// A connection without an acknowledgement for stallTime no longer occupies the window.
@@ -107,7 +109,7 @@ type Connection struct {
 	probeEndBytes uint64
 }
 
-// AddConnection returns a connection whose Status readStatus returns without blocking.
+// AddConnection returns a connection whose Status readStatus returns. That may be called concurrently, and waits for nothing but a write.
 func (f *Flow) AddConnection(readStatus func() Status) *Connection {
 	return &Connection{flow: f, readStatus: readStatus, admitted: make(chan struct{}, 1)}
 }
@@ -133,21 +135,23 @@ func (c *Connection) BeginWrite(ctx context.Context, byteCount int) {
 
 // EndWrite follows the write.
 func (c *Connection) EndWrite() {
-	p := c.flow.pacer
+	p, status := c.flow.pacer, c.readStatus()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	c.isWriting = false
 	// OutstandingBytes omits what exceeds the receiver's window, and the last segment.
 	now, minEndBytes := time.Now(), c.status.AcknowledgedBytes+uint64(c.writeBytes)*3/4
-	if p.updateStatus(c, now); c.writeBytes >= minProbeBytes {
+	if p.updateStatus(c, status, now); c.writeBytes >= minProbeBytes {
 		c.probeTime, c.probeEndBytes = now, max(minEndBytes, c.status.AcknowledgedBytes+uint64(c.status.OutstandingBytes))
 		p.checkProbe(c, now)
 	}
 	p.admitWaiters()
 }
 
-func (p *Pacer) updateStatus(c *Connection, now time.Time) {
-	status := c.readStatus()
+func (p *Pacer) updateStatus(c *Connection, status Status, now time.Time) {
+	if status.AcknowledgedBytes < c.status.AcknowledgedBytes && status != (Status{}) {
+		return // A poll has overtaken EndWrite.
+	}
 	if status.AcknowledgedBytes > c.status.AcknowledgedBytes {
 		p.deliveredBytes += status.AcknowledgedBytes - c.status.AcknowledgedBytes
 		p.roundTrip, p.jitter, c.progressTime = max(p.roundTrip, status.MinRoundTrip), max(p.jitter, status.Jitter), now
@@ -164,7 +168,9 @@ func (p *Pacer) checkProbe(c *Connection, now time.Time) {
 func (p *Pacer) pollConnections(now time.Time) {
 	p.pollTime = now
 	p.activeConnections = slices.DeleteFunc(p.activeConnections, func(c *Connection) bool {
-		p.updateStatus(c, now)
+		if !c.isWriting || now.Sub(c.writeTime) >= minPolledWriteTime {
+			p.updateStatus(c, c.readStatus(), now)
+		}
 		c.isActive = c.isWriting || c.status.OutstandingBytes > 0
 		return !c.isActive
 	})
