@@ -2,15 +2,16 @@ package pacer
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/virtualtime"
 )
 
 // The kernel holds a socket's lock during a write, so such a read would make all writers of the host wait for that one.
 func TestPollDoesNotReadAConnectionThatIsBeingWritten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		flow, readCount := New(4).NewFlow(1<<30), 0
 		writing := flow.AddConnection(func() Status {
 			readCount++

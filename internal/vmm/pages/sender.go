@@ -37,6 +37,8 @@ type SenderConfig struct {
 	IsHole func(offset, sizeBytes uint64) bool
 	// OnPage gets each page exactly as it is sent. It is called concurrently, and must not retain sent.
 	OnPage func(index uint64, sent []byte)
+	// AllocatesZeroPages has the destination allocate every huge page of which any page is sent, even a zero one.
+	AllocatesZeroPages bool
 	// AppendHeader replaces Prefix and the header of a chunk of data. The Sender then sends only such chunks, and uses no channel.
 	AppendHeader func(chunk []byte, indexes []uint64) []byte
 }
@@ -71,6 +73,9 @@ func NewSender(link Link, memory []byte, config SenderConfig) *Sender {
 	s.streamWriter, s.hasOpenedChannels = &writer{Sender: s, sink: link.SendChunk}, config.AppendHeader != nil
 	return s
 }
+
+// SetOnPage replaces SenderConfig.OnPage between two calls of Send.
+func (s *Sender) SetOnPage(onPage func(index uint64, sent []byte)) { s.config.OnPage = onPage }
 
 // Send sends the pages of dirtyLog, and clears each bit before it reads its page. Those pages are loaded
 // before any chunk that is sent later. After an error, the pages that it has not sent are dirty again.
@@ -181,7 +186,7 @@ func (w *writer) classifyPages() error {
 			}
 		}
 		isWhole := len(w.memory) >= max(hugepage.MinMemoryBytes, int(hugeIndex+1)*hugepage.PageBytes)
-		if isNew && isWhole && len(w.dataPages) > previousDataCount {
+		if isWhole && (isNew && len(w.dataPages) > previousDataCount || w.config.AllocatesZeroPages && !w.isAllocated[hugeIndex]) {
 			w.isAllocated[hugeIndex], w.hugeRuns = true, appendRun(w.hugeRuns, hugeIndex*pagesPerHugePage, pagesPerHugePage)
 		}
 		rest = rest[pageCount:]
