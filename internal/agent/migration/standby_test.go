@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -13,11 +12,12 @@ import (
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/frame"
+	"drainless/internal/testing/virtualtime"
 )
 
 func TestUnansweredCommitIsRepeatedOnTheStandbyConnection(t *testing.T) {
 	for _, isAnswered := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			endpoint := &Endpoint{config: Config{Pauses: new(priority.Pauses)}}
 			local, remote := net.Pipe()
 			standbyLocal, standbyRemote := net.Pipe()

@@ -75,6 +75,7 @@ func (a *testAttachment) ImportState(exported []byte) (err error) {
 func (a *testAttachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdisk.Session, error) {
 	return a.storage.Start(mode, complete)
 }
+func (a *testAttachment) RenewProbe(done func(error))                    { a.Probe(done) }
 func (a *testAttachment) Probe(done func(error))                         { a.probes = append(a.probes, done) }
 func (a *testAttachment) QueryFence(done func(vdisk.Epoch))              { a.queries = append(a.queries, done) }
 func (*testAttachment) ImportPreviousStates(client.PreviousStates) error { return nil }

@@ -19,10 +19,10 @@ const (
 	redialTimeout = time.Second
 	// linkCheckInterval is the time between two tries within redialTimeout.
 	linkCheckInterval = 50 * time.Millisecond
-	// maxProbeAge is how long the echo of a quorum stays valid for ConfirmQuorum.
-	maxProbeAge = time.Second
+	// maxProbeAge is how long a probe stays valid for ConfirmQuorum, whose echoes are thus at most 1 s old.
+	maxProbeAge = time.Second - client.MaxSharedEchoAge
 	// probeRefreshAge is the age of the echo from which ConfirmQuorum starts the next probe.
-	probeRefreshAge = maxProbeAge / 4
+	probeRefreshAge = maxProbeAge / 3
 )
 
 // shouldAwaitRedial reports whether to repeat an operation that has failed with err after elapsed.
@@ -47,8 +47,12 @@ func (s *Set) runWithRedial(start func(finish func(error)), done func(error)) {
 
 // ProbeQuorum exchanges full-size messages with a quorum of every segment. It
 // raises no fence and waits for no storage.
-func (s *Set) ProbeQuorum(done func(error)) {
-	runOnAll(s.listVolumes(), func(v *volume, finish func(error)) { s.runWithRedial(v.attachment.Probe, finish) }, func(err error) {
+func (s *Set) ProbeQuorum(done func(error)) { s.probeAll(Attachment.Probe, done) }
+
+func (s *Set) probeAll(startProbe func(Attachment, func(error)), done func(error)) {
+	runOnAll(s.listVolumes(), func(v *volume, finish func(error)) {
+		s.runWithRedial(func(finishTry func(error)) { startProbe(v.attachment, finishTry) }, finish)
+	}, func(err error) {
 		if err == nil {
 			s.lastProbeTime = s.config.Scheduler.Now()
 		}
@@ -70,7 +74,7 @@ func (s *Set) ConfirmQuorum(done func(error)) {
 		return
 	}
 	s.isProbing = true
-	s.ProbeQuorum(func(err error) {
+	s.probeAll(Attachment.RenewProbe, func(err error) {
 		waiters := s.probeWaiters
 		s.isProbing, s.probeWaiters = false, nil
 		for _, waiter := range waiters {

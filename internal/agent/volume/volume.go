@@ -27,6 +27,7 @@ type Attachment interface {
 	Register(done func(client.Registration, error))
 	QueryFence(done func(vdisk.Epoch))
 	Probe(done func(error))
+	RenewProbe(done func(error))
 	HasQuorum() bool
 	IsRecoveryPending() bool
 	UpdateSegments(tokens [][]byte) error

@@ -34,6 +34,8 @@ type peer struct {
 	closeDeadline time.Duration
 	// trailingBytes is the sum of lane.trailingBytes.
 	trailingBytes atomic.Int64
+	// echoExpiryTime is the time.Duration until which the latest answered echo counts for RenewProbe.
+	echoExpiryTime atomic.Int64
 	// isBulkTurn belongs to the caller of Collect.
 	isBulkTurn bool
 
@@ -98,6 +100,7 @@ func (p *peer) SetConnected(isConnected bool) {
 	if isConnected {
 		state = linkUp
 	}
+	p.echoExpiryTime.Store(0)
 	p.mutex.Lock()
 	wasDown := p.state == linkDown
 	p.state, p.finalMessages = state, nil

@@ -4,14 +4,19 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"drainless/internal/platform/buffer"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
 )
 
-// echoBlocks makes an echo larger than any IP packet.
-const echoBlocks = 16
+const (
+	// echoBlocks makes an echo larger than an Ethernet jumbo frame.
+	echoBlocks = 3
+	// MaxSharedEchoAge is how long one attachment's echo counts for the host's other attachments.
+	MaxSharedEchoAge = 250 * time.Millisecond
+)
 
 // getEchoTemplate returns the message that every echo clones.
 var getEchoTemplate = sync.OnceValue(func() *wire.Message {
@@ -36,16 +41,23 @@ const (
 
 // probe is one round of echoes.
 type probe struct {
-	id      uint64
-	waiters []func(error)
+	id        uint64
+	startTime time.Duration
+	waiters   []func(error)
 }
 
-// Probe exchanges 64 KiB in both directions with a quorum of every segment. The
+// Probe exchanges 12 KiB in both directions with a quorum of every segment. The
 // echo has no epoch, so it raises no fence and waits for no storage. It fails with
 // ErrUnreachable when links are down, as they go once a lost packet has silenced
 // them. A node whose protocol has no echo passes with its link. done is not
 // called after Close.
-func (a *Attachment) Probe(done func(error)) {
+func (a *Attachment) Probe(done func(error)) { a.startProbe(false, done) }
+
+// RenewProbe is Probe, but skips the nodes that have answered this host an echo sent within
+// MaxSharedEchoAge. The echoes of a host thus grow with its store nodes, not with its disks.
+func (a *Attachment) RenewProbe(done func(error)) { a.startProbe(true, done) }
+
+func (a *Attachment) startProbe(canShareEchoes bool, done func(error)) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.isClosed {
@@ -53,9 +65,12 @@ func (a *Attachment) Probe(done func(error)) {
 	}
 	if a.probe == nil {
 		a.lastRoundID++
-		a.probe = &probe{id: a.lastRoundID}
+		a.probe = &probe{id: a.lastRoundID, startTime: a.client.environment.Now()}
 		for _, l := range a.lanes {
 			l.echo = echoUnsent
+			if canShareEchoes && l.state == linkUp && a.probe.startTime < time.Duration(l.peer.echoExpiryTime.Load()) {
+				l.echo = echoAnswered
+			}
 		}
 	}
 	a.probe.waiters = append(a.probe.waiters, done)
@@ -120,6 +135,7 @@ func (a *Attachment) endProbe(err error) {
 func (a *Attachment) handleEchoReply(l *lane, reply *wire.Message) {
 	if a.probe != nil && reply.ID == a.probe.id && reply.GetPayloadBytes() == echoBlocks*vdisk.BlockBytes {
 		l.echo = echoAnswered
+		l.peer.echoExpiryTime.Store(int64(a.probe.startTime + MaxSharedEchoAge))
 		a.advanceProbe()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +13,7 @@ import (
 	"drainless/internal/rpc/pki/pkitest"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/store/wire"
+	"drainless/internal/testing/virtualtime"
 )
 
 // blockedRequestID makes the node stop reading the connection of that request.
@@ -115,7 +115,7 @@ func TestBulkConnectionToAnotherProcessIsNotUsed(t *testing.T) {
 }
 
 func TestOnlyABusyConnectionReservesProcessors(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var reservationCount atomic.Int32
 		r := processorReservation{reserve: func() func() {
 			reservationCount.Add(1)

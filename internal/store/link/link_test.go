@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +21,7 @@ import (
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
 	"drainless/internal/testing/fault"
+	"drainless/internal/testing/virtualtime"
 )
 
 const testTimeout = time.Minute
@@ -170,7 +170,7 @@ func TestMessagesWithBatchDelayArriveWithoutFurtherTraffic(t *testing.T) {
 }
 
 func TestFlushWaitsOnlyIfEveryMessageHasBatchDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		wakeSignal := make(chan struct{}, 1)
 		schedule := newFlushSchedule("host-0", func() { signalWake(wakeSignal) })
 		requireWait := func(batchDelay wire.BatchDelay) time.Duration {

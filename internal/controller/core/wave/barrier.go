@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A barrier's pause time leaves this long for its commands to reach the hosts.
-	barrierBaseLead       = 50 * time.Millisecond
+	// A barrier's pause time leaves this long for its commands to reach the hosts, and for those to announce their pauses.
+	barrierBaseLead       = 600 * time.Millisecond
 	barrierLeadPerAttempt = 500 * time.Microsecond
 	// barrierTimeout releases the prepared attempts if no other has joined them for this long.
 	barrierTimeout = 90 * time.Second
