@@ -28,6 +28,9 @@ var ErrNeverRan = errors.New("the VMM process exited before the guest ran")
 // ErrNeverStepped is an ErrNeverRan whose proof also covers the time of earlier agents.
 var ErrNeverStepped = fmt.Errorf("%w, while no agent was running", ErrNeverRan)
 
+// ErrMayHaveRun is the error of a first Copy.Resume that has proof neither that the guest has run nor that it has not.
+var ErrMayHaveRun = errors.New("its guest may have run")
+
 // ErrVMMTimeout reports a VMM that is frozen or overloaded.
 var ErrVMMTimeout = fmt.Errorf("the VMM process has not answered within %s", VMMTimeout)
 

@@ -53,6 +53,10 @@ const retryInterval = 500 * time.Millisecond
 // DefaultMaxPause leaves a fifth of the promised 100 ms for the rollback.
 const DefaultMaxPause = 80 * time.Millisecond
 
+// libvirtExchangeTimeout is the lowest pause deadline of a VM that libvirt owns. Its guest has stopped
+// long before the exchange, and libvirt's rollback takes longer than almost any exchange.
+const libvirtExchangeTimeout = 2 * time.Second
+
 // Config is what a Machine knows about its host.
 type Config struct {
 	Host   string
@@ -271,7 +275,7 @@ func (m *Machine) resumeGuest(done, onTimeout func()) {
 	resumed.Resume(func(err error) {
 		isFinished, resumed.isResuming, resumed.isResumeOverdue = true, false, false
 		isUndoable := resumed.withheldOutcome != nil && (errors.Is(err, ErrNeverRan) && !resumed.mayHaveRun || errors.Is(err, ErrNeverStepped))
-		isUnknown := resumed.withheldOutcome != nil && resumed.mayHaveRun && err != nil
+		isUnknown := resumed.withheldOutcome != nil && (resumed.mayHaveRun && err != nil || errors.Is(err, ErrMayHaveRun))
 		err = cmp.Or(err, resumed.exitErr)
 		switch {
 		case m.copy != resumed || m.record.IsStopping:

@@ -19,6 +19,8 @@ type attemptState struct {
 	transfer Transfer
 	options  *apiv1.HandoffOptions
 	phase    apiv1.HandoffPhase
+	// minMaxPause is a lower bound for the pause deadline.
+	minMaxPause time.Duration
 
 	isReady           bool
 	isBarrierReleased bool
@@ -85,6 +87,9 @@ func (m *Machine) StartAttempt(command *nodepb.StartAttempt) {
 		phase:     apiv1.HandoffPhase_HANDOFF_PHASE_PREPARE,
 		startTime: m.environment.Now(),
 		transfer:  m.copy.StartTransfer(command),
+	}
+	if assignment.Spec.GetLibvirt() != nil {
+		m.attempt.minMaxPause = libvirtExchangeTimeout
 	}
 	m.reportCopy()
 }
@@ -162,7 +167,7 @@ func (m *Machine) RequestPause(attemptID uint64) bool {
 	m.saveRecord()
 	if attempt.options.GetMode() != apiv1.HandoffMode_HANDOFF_MODE_DRAIN {
 		// After the release, the pause still lasts until Commit has reached the destination.
-		maxPause := m.config.GetMaxPause(attempt.options)
+		maxPause := max(m.config.GetMaxPause(attempt.options), attempt.minMaxPause)
 		m.environment.Schedule(max(0, maxPause-time.Duration(attempt.transfer.GetMetrics().RoundTripNs)/2), func() {
 			if m.isAttemptUndecided(attemptID) {
 				testhook.MarkBranch("handoff.pause_deadline")

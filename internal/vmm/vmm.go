@@ -71,6 +71,7 @@ type Config struct {
 	Directory string
 	// DiskSockets are the listening vhost-user sockets, in the order of Spec.Disks.
 	DiskSockets []string
+	Disks       Disks
 	// DuplicateDiskSockets returns new descriptors of the agent's ends of the disks' connections.
 	DuplicateDiskSockets func() []*os.File
 	// HasMissedDisconnect reports whether some disk has no handshake on its current connection.

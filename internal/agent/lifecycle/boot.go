@@ -19,7 +19,7 @@ func isBootPending(volumes *volume.Set) bool {
 
 // connectVolumes gives config the sockets of volumes.
 func connectVolumes(config *vmm.Config, volumes *volume.Set) {
-	config.DiskSockets = volumes.ListSocketPaths()
+	config.DiskSockets, config.Disks = volumes.ListSocketPaths(), volumes
 	if flash := volumes.GetFlash(); flash != nil {
 		config.Flash = &vmm.Flash{SocketPath: flash.SocketPath, ImagePath: flash.ImagePath, Initialize: flash.Initialize}
 	}

@@ -197,6 +197,9 @@ func (c *capture) sendFrames(peer *connection) (sentCount uint64, err error) {
 func (c *capture) hasNetworkFollowed(quietTime time.Duration) bool {
 	hasFollowed := true
 	for _, n := range c.nics {
+		if n.hasEnded() {
+			continue
+		}
 		n.mirror.runAfterReading(func() { hasFollowed = hasFollowed && n.hasMoved && time.Since(n.lastActivityTime) >= quietTime })
 	}
 	return hasFollowed

@@ -64,6 +64,8 @@ type nic struct {
 	tapName string
 	// network is zero if this host does not have it.
 	network Network
+	// isTransient is true if the tap ends as soon as the guest runs elsewhere.
+	isTransient bool
 }
 
 func (d *Driver) listNICs(directory string, spec *apiv1.VmSpec) (nics []nic) {
@@ -125,6 +127,9 @@ func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 		}
 	}
 	guest, err := d.Driver.Launch(ctx, config)
+	if owner, isOwner := guest.(vmm.TapOwner); isOwner {
+		return d.wrapTapOwner(guest, owner, config), nil
+	}
 	if err != nil || len(nics) == 0 {
 		return guest, err
 	}
@@ -142,6 +147,9 @@ func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 // Adopt implements vmm.Driver.
 func (d *Driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	guest, err := d.Driver.Adopt(ctx, config)
+	if owner, isOwner := guest.(vmm.TapOwner); isOwner {
+		return d.wrapTapOwner(guest, owner, config), nil
+	}
 	if err != nil || len(config.Spec.Nics) == 0 {
 		return guest, err
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -23,6 +24,8 @@ import (
 type Directory struct {
 	// TakeConnection returns the connection of a slot that an earlier agent has passed on, or nil. It may be nil.
 	TakeConnection func(slot int) *vhostuser.InheritedConnection
+	// GetSocketPrefix may be nil, or return "". Otherwise the sockets' paths begin with its result instead of the directory.
+	GetSocketPrefix func() string
 
 	path      string
 	storePool *pool.Pool
@@ -100,6 +103,9 @@ func replaceSocket(path string) (net.Listener, error) {
 // ServeDevice implements Resources.
 func (d *Directory) ServeDevice(slot int, device *blk.Device) (socketPath string, err error) {
 	socketPath = d.getFilePath(slot, socketExtension)
+	if d.GetSocketPrefix != nil {
+		socketPath = cmp.Or(d.GetSocketPrefix(), d.path+"/") + filepath.Base(socketPath)
+	}
 	listener, err := replaceSocket(socketPath)
 	if err != nil {
 		return "", err

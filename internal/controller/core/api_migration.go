@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"drainless/internal/controller/core/attempts"
 	"drainless/internal/controller/core/ownership"
@@ -37,11 +36,7 @@ func (c *Core) MigrateVM(request *apiv1.MigrateVmRequest) (Query[*apiv1.MigrateV
 			c.supersedeAttempt(v)
 			c.updateIndexes(v)
 		}
-		v.edit().Move = &record.MoveRequest{
-			RequestId: requestID, Destination: request.Destination, Options: request.Options,
-			RemainingAttemptCount: cmp.Or(request.MaxAttemptCount, defaultMaxAttemptCount),
-		}
-		v.edit().FailedAttemptCount, v.edit().Reason, v.retryTime, v.placementDeadline = 0, "", c.clock.Now(), time.Time{}
+		v.requestMove(requestID, request, c.clock.Now())
 		return nil
 	})
 	var archives []*record.Archive
@@ -90,6 +85,8 @@ func (c *Core) checkMove(v *vm, request *apiv1.MigrateVmRequest) error {
 		return apicall.NewStateError("VM %q is already migrating", request.Name)
 	case v.state != apiv1.VmState_VM_STATE_RUNNING:
 		return apicall.NewStateError("VM %q is not running", request.Name)
+	case v.Spec.GetLibvirt().GetIsMovedExternally() && !request.Options.GetIsStartedByLibvirt():
+		return apicall.NewStateError("VM %q was created with --moved-externally; migrate its domain with libvirt", request.Name)
 	case owner.IsUnreachable():
 		return apicall.NewStateError("VM %q is on %s, which is disconnected", request.Name, owner.Name)
 	case request.Destination == owner.Name:

@@ -21,6 +21,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -67,7 +68,7 @@ func (c *Core) newVMQuery(vmID uint64, wait bool, checkDone func(*vm) (bool, err
 }
 
 func checkStarted(v *vm) (bool, error) {
-	if v.Start == nil && v.state != apiv1.VmState_VM_STATE_RUNNING {
+	if v.Start == nil && v.state != apiv1.VmState_VM_STATE_RUNNING && checkStartable(v.Spec) == nil {
 		return false, status.Errorf(codes.Aborted, "VM %q did not start: %s", v.Spec.Name, cmp.Or(v.Reason, "it was stopped"))
 	}
 	return v.Start == nil, nil
@@ -88,7 +89,16 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 			return 0, err
 		}
 		unplaced := c.newVM(value)
-		if err := c.checkPlacement(unplaced, request.Host); err != nil {
+		startErr := checkStartable(spec)
+		switch {
+		case startErr == nil:
+			err = c.checkPlacement(unplaced, request.Host)
+		case request.AutoRestart || request.Host != "":
+			err = startErr
+		default:
+			err = c.Features.CheckEnabled(feature.Libvirt, "a VM of libvirt")
+		}
+		if err != nil {
 			return 0, err
 		}
 		var diskKey *cells.Key
@@ -105,7 +115,9 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		c.attachDisks(v)
 		v.grants.ContinueDiskCounters()
 		c.ensureVariablesDisk(v)
-		c.requestStart(v, request.Host)
+		if startErr == nil {
+			c.requestStart(v, request.Host)
+		}
 		return spec.Id, nil
 	})
 	return c.newVMQuery(vmID, request.Wait, checkStarted), err
@@ -199,6 +211,8 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) (err error) {
 		switch a := v.attempt; {
+		case checkStartable(v.Spec) != nil:
+			return checkStartable(v.Spec)
 		case v.Stop != nil:
 			return apicall.NewStateError("VM %q is stopping", request.Name)
 		case v.Start != nil || c.getOwnerReport(v).GetState() == copyRunning:

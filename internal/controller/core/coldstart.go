@@ -50,6 +50,11 @@ func (c *Core) advanceStart(v *vm) {
 		c.abandonStart(v)
 		return
 	}
+	if err := checkStartable(v.Spec); err != nil && start.RequestedHost == "" {
+		v.edit().Reason = status.Convert(err).Message()
+		c.abandonStart(v)
+		return
+	}
 	permit, err := v.grants.Authorize(grants.ForGrant)
 	if c.waitForGrants(v, err) {
 		return

@@ -108,6 +108,10 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 		c.scheduler.QueueHostAndVMs(h.schedule)
 	case *nodepb.HostMessage_QemuSupport:
 		c.scheduler.ApplyQEMUSupport(h.schedule, body.QemuSupport)
+	case *nodepb.HostMessage_Libvirt:
+		h.ApplyLibvirtReport(body.Libvirt)
+	case *nodepb.HostMessage_DomainRequest:
+		domainVM{c, c.vms[body.DomainRequest.GetVmId()]}.answerRequest(h, cmp.Or(body.DomainRequest, &nodepb.DomainRequest{}))
 	case *nodepb.HostMessage_Result:
 		c.applyResult(h, body.Result)
 	case *nodepb.HostMessage_Reply:
@@ -137,6 +141,7 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 	}
 	switch {
 	case v != nil:
+		domainVM{c, v}.recordSavedImage(h, report)
 		c.noteCopyReport(v, h, report)
 	case c.hasTombstone(report.VmId):
 		if hasCopy(report) {

@@ -19,7 +19,7 @@ func (c *Core) updateIntent(v *vm, isOwnerUndecided bool) lifecycle.Action {
 				return lifecycle.AwaitReport
 			}
 		default:
-			return action
+			return domainVM{c, v}.withholdFromWave(action)
 		}
 	}
 }

@@ -43,7 +43,7 @@ func (c *Core) StopVM(request *apiv1.StopVmRequest) (Query[*apiv1.Vm], error) {
 			return apicall.NewStateError("VM %q is paused by the unresolvable migration %s and cannot shut down; use force", request.Name, text.FormatID(a.Id))
 		}
 		if request.Restart {
-			if err := c.checkRestart(v); err != nil {
+			if err := cmp.Or(checkStartable(v.Spec), c.checkRestart(v)); err != nil {
 				return err
 			}
 		}

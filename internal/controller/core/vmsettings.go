@@ -52,6 +52,9 @@ func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error
 		if err := cmp.Or(c.checkVMSettings(labels, maxPauseNs), c.scheduler.CheckMaxThrottle(request.MaxThrottle)); err != nil {
 			return err
 		}
+		if err := checkStartable(spec); err != nil && request.GetAutoRestart() {
+			return err
+		}
 		if !proto.Equal(spec, v.Spec) {
 			if err := c.checkSpecChange(v, spec); err != nil {
 				return err

@@ -92,6 +92,11 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 			return nil, status.Errorf(codes.InvalidArgument, "the host's report of its QEMU has %d bytes, expected at most %d", size, maxQEMUSupportBytes)
 		}
 		m.description.QemuSupport = body.QemuSupport
+	case *nodepb.HostMessage_Libvirt:
+		if size := proto.Size(body.Libvirt); size > maxDescriptionBytes {
+			return nil, status.Errorf(codes.InvalidArgument, "the host's report of its libvirt has %d bytes, expected at most %d", size, maxDescriptionBytes)
+		}
+		m.description.Libvirt = body.Libvirt
 	case *nodepb.HostMessage_Result:
 		m.results[body.Result.AttemptId] = body.Result
 	}

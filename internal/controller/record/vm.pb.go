@@ -201,7 +201,7 @@ type Vm struct {
 	// The sources of superseded attempts, until a later copy holds the disks or the VM ends.
 	UnfencedSources []string `protobuf:"bytes,90,rep,name=unfenced_sources,json=unfencedSources,proto3" json:"unfenced_sources,omitempty"`
 	// The image in which libvirt has saved the last copy, and last_grant_number at that time. A later grant outdates it.
-	SavedImageId     string `protobuf:"bytes,150,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
+	SavedImageId     uint64 `protobuf:"fixed64,150,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
 	SavedGrantNumber uint32 `protobuf:"varint,151,opt,name=saved_grant_number,json=savedGrantNumber,proto3" json:"saved_grant_number,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -468,11 +468,11 @@ func (x *Vm) GetUnfencedSources() []string {
 	return nil
 }
 
-func (x *Vm) GetSavedImageId() string {
+func (x *Vm) GetSavedImageId() uint64 {
 	if x != nil {
 		return x.SavedImageId
 	}
-	return ""
+	return 0
 }
 
 func (x *Vm) GetSavedGrantNumber() uint32 {
@@ -1069,7 +1069,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x17reboot_deadline_unix_ns\x18? \x01(\x03R\x14rebootDeadlineUnixNs\x12,\n" +
 	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\x12)\n" +
 	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSources\x12%\n" +
-	"\x0esaved_image_id\x18\x96\x01 \x01(\tR\fsavedImageId\x12-\n" +
+	"\x0esaved_image_id\x18\x96\x01 \x01(\x06R\fsavedImageId\x12-\n" +
 	"\x12saved_grant_number\x18\x97\x01 \x01(\rR\x10savedGrantNumber\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

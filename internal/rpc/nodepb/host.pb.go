@@ -2657,8 +2657,8 @@ type DomainRequest struct {
 	VmId      uint64 `protobuf:"fixed64,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	// The domain arrives by a migration. Otherwise this is a cold start.
 	IsIncoming bool `protobuf:"varint,3,opt,name=is_incoming,json=isIncoming,proto3" json:"is_incoming,omitempty"`
-	// Not empty if the guest's memory comes from a saved image.
-	SavedImageId  string `protobuf:"bytes,4,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
+	// Not zero if the guest's memory comes from a saved image.
+	SavedImageId  uint64 `protobuf:"fixed64,4,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2714,11 +2714,11 @@ func (x *DomainRequest) GetIsIncoming() bool {
 	return false
 }
 
-func (x *DomainRequest) GetSavedImageId() string {
+func (x *DomainRequest) GetSavedImageId() uint64 {
 	if x != nil {
 		return x.SavedImageId
 	}
-	return ""
+	return 0
 }
 
 type DomainAnswer struct {
@@ -3013,7 +3013,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1f\n" +
 	"\vis_incoming\x18\x03 \x01(\bR\n" +
 	"isIncoming\x12$\n" +
-	"\x0esaved_image_id\x18\x04 \x01(\tR\fsavedImageId\"\x85\x01\n" +
+	"\x0esaved_image_id\x18\x04 \x01(\x06R\fsavedImageId\"\x85\x01\n" +
 	"\fDomainAnswer\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"drainless/internal/virtio/guestmem"
 	"drainless/internal/virtio/inflight"
@@ -25,6 +26,9 @@ type Device struct {
 	current      atomic.Pointer[run]
 	hasRingInROM atomic.Bool
 	hasHandshake atomic.Bool
+	// These two are for the back end.
+	areStopsDrained atomic.Bool
+	stopTime        atomic.Pointer[time.Time]
 
 	// restartMutex keeps a stop out of RestartWithRecovery. It precedes mutex.
 	restartMutex sync.Mutex

@@ -164,14 +164,14 @@ func (c *connection) enableRing(r *ring, isEnabled bool) error {
 		return nil
 	}
 	// All queues of a device start and stop together.
-	c.suspendDevice()
+	c.stopDevice()
 	return c.updateDevice()
 }
 
 // stopRing suspends the whole device and returns the base of r. The kick
 // descriptor stays registered, which keeps system calls out of the pause.
 func (c *connection) stopRing(r *ring) uint16 {
-	c.suspendDevice()
+	c.stopDevice()
 	if r.isArmed = false; r.isInROM {
 		r.isInROM = false
 		c.publishRingInROM()

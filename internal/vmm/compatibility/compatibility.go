@@ -31,6 +31,7 @@ type VM struct {
 type Host struct {
 	Networks     []Network
 	LacksStandin bool
+	HasLibvirt   bool
 	// QEMU may be nil.
 	QEMU *apiv1.QemuSupport
 }
@@ -53,6 +54,7 @@ const (
 	ReasonCPUFeatures
 	ReasonAddressBits
 	ReasonTSCFrequency
+	ReasonNoLibvirt
 )
 
 // Error says why a host cannot run a VM. Its text refers to the host as "it".
@@ -69,7 +71,10 @@ func newError(reason Reason, format string, arguments ...any) error {
 
 // Check returns an *Error if host cannot run vm.
 func Check(vm VM, host Host) error {
-	if vm.Spec.GetQemu() == nil && host.LacksStandin {
+	if vm.Spec.GetLibvirt() != nil && !host.HasLibvirt {
+		return newError(ReasonNoLibvirt, "its agent has no --libvirt-uri, which a VM of libvirt needs")
+	}
+	if vm.Spec.GetQemu() == nil && vm.Spec.GetLibvirt() == nil && host.LacksStandin {
 		return newError(ReasonNoStandin, "it has no drainless-guest, which a stand-in VM needs; use --vmm qemu, or install that program and restart the agent")
 	}
 	return cmp.Or(checkNetworks(vm, host), CheckQEMU(vm, host.QEMU))
@@ -78,6 +83,7 @@ func Check(vm VM, host Host) error {
 // SpecKey is equal for two specs that Check does not distinguish.
 type SpecKey struct {
 	isQEMU, usesTCG, hasUEFI bool
+	isLibvirt                bool
 	cpuModel, networks       string
 	addressBits              uint32
 }
@@ -86,6 +92,7 @@ type SpecKey struct {
 func GetSpecKey(spec *apiv1.VmSpec) SpecKey {
 	qemu := spec.GetQemu()
 	key := SpecKey{isQEMU: qemu != nil, usesTCG: qemu.UsesTCG(), hasUEFI: qemu.HasUEFI(), cpuModel: qemu.GetCpuModel(), addressBits: VM{Spec: spec}.GetRequiredAddressBits()}
+	key.isLibvirt = spec.GetLibvirt() != nil
 	for _, nic := range spec.Nics {
 		key.networks += nic.Network + ","
 	}

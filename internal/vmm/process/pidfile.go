@@ -33,8 +33,10 @@ func readIdentity(name string) (pid, startTime string, err error) {
 }
 
 // RecordSelf writes the pid file path, with the caller's pid in the namespace of /proc.
-func RecordSelf(path string) error {
-	pid, startTime, err := readIdentity("self")
+func RecordSelf(path string) error { return recordProcess(path, "self") }
+
+func recordProcess(path, name string) error {
+	pid, startTime, err := readIdentity(name)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ const (
 	ConfirmedInEarlierTerm
 	HasInstance
 	HasExitingVMM
+	HasDomain
 	OutcomeUnacknowledged
 	WithheldByWave
 	EarlierPatchOpen
@@ -46,6 +47,8 @@ type Facts struct {
 	HasUnfencedVM bool
 	// These three are from the host's own reports.
 	HasInstance, HasExitingVMM, HasUnacknowledgedOutcome bool
+	// HasDomain is set if its libvirt may run a domain, with or without a VM.
+	HasDomain bool
 
 	// IsInWave includes drains.
 	IsInWave bool
@@ -101,6 +104,7 @@ func FindBlocker(facts Facts) Blocker {
 		ConfirmedInEarlierTerm: !facts.IsConnected && !facts.IsConfirmedInTerm,
 		HasInstance:            facts.HasInstance,
 		HasExitingVMM:          facts.HasExitingVMM,
+		HasDomain:              facts.HasDomain,
 		OutcomeUnacknowledged:  facts.HasUnacknowledgedOutcome,
 		WithheldByWave:         facts.Wave.AwaitsPatch && facts.Wave.IsWithheld,
 		EarlierPatchOpen:       facts.Wave.AwaitsPatch && permit.BlocksPatch(),

@@ -22,6 +22,7 @@ func TestFindBlocker(t *testing.T) {
 		"a new confirmation":          {confirmDown, None},
 		"an instance":                 {func(f *Facts) { f.HasInstance = true }, HasInstance},
 		"an exiting VMM":              {func(f *Facts) { f.HasExitingVMM = true }, HasExitingVMM},
+		"a domain":                    {func(f *Facts) { f.HasDomain = true }, HasDomain},
 		"an unacknowledged outcome":   {func(f *Facts) { f.HasUnacknowledgedOutcome = true }, OutcomeUnacknowledged},
 		"a halted wave":               {func(f *Facts) { f.Wave = WaveFacts{AwaitsPatch: true, IsWithheld: true} }, WithheldByWave},
 		"a halt during the patch":     {func(f *Facts) { f.Wave.IsWithheld, f.Permit.HookClaimID = true, 1 }, None},

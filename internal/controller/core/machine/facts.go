@@ -58,7 +58,7 @@ func (h *Host) getGuestFacts() Facts {
 	guests := h.workload.GetGuests()
 	facts := Facts{
 		IsCordoned: h.IsCordoned, IsConnected: h.isConnected, IsConfirmedDown: h.IsConfirmedDown, IsConfirmedInTerm: h.isConfirmedInTerm,
-		HasVMs: guests.BoundCount > 0, HasUnfencedVM: guests.UnfencedName != "",
+		HasVMs: guests.BoundCount > 0, HasUnfencedVM: guests.UnfencedName != "", HasDomain: h.mayHaveDomain(),
 	}
 	if !facts.IsCordoned || facts.HasVMs {
 		return facts
@@ -208,6 +208,8 @@ func (h *Host) DescribeBlocker(blocker Blocker) string {
 		return "the host was confirmed down under an earlier leader, and may have returned since; " + DescribeRemedy(h.Name)
 	case HasInstance, HasExitingVMM, OutcomeUnacknowledged:
 		return h.describeReport()
+	case HasDomain:
+		return h.describeDomains()
 	case WithheldByWave:
 		return h.workload.DescribeWithholding()
 	case EarlierPatchOpen:

@@ -53,6 +53,8 @@ type Host struct {
 	member *record.WaveHost
 
 	isConnected bool
+	// libvirt is from the latest session, and may be nil.
+	libvirt *nodepb.LibvirtReport
 	// These two are zero until the first such event in this term.
 	connectTime, disconnectTime time.Time
 	connectionCount             uint64
@@ -181,6 +183,7 @@ func (h *Host) Connect(hello *nodepb.HostHello) {
 		proto.Merge(h.Host, updated)
 	}
 	h.setConnected(true)
+	h.libvirt = hello.Libvirt
 	if n.kernelStartUnixNs = 0; hello.UptimeNs > 0 {
 		n.kernelStartUnixNs = h.connectTime.UnixNano() - hello.UptimeNs
 	}

@@ -25,6 +25,7 @@ type Offer struct {
 	// QEMU is a result of Fleet.InternQEMU, or nil if it is unknown.
 	QEMU         *apiv1.QemuSupport
 	LacksStandin bool
+	HasLibvirt   bool
 }
 
 // NetworkSet is a comparable set of networks with their MTUs. Its zero value is empty.
@@ -165,7 +166,7 @@ func (r *requirement) checkOffer(sourceNetworks NetworkSet, destination Offer) e
 	}
 	vm := r.VM
 	vm.SourceNetworks = sourceNetworks.listNetworks()
-	host := compatibility.Host{Networks: destination.Networks.listNetworks(), QEMU: destination.QEMU, LacksStandin: destination.LacksStandin}
+	host := compatibility.Host{Networks: destination.Networks.listNetworks(), QEMU: destination.QEMU, LacksStandin: destination.LacksStandin, HasLibvirt: destination.HasLibvirt}
 	return putBounded(&r.results, key, compatibility.Check(vm, host))
 }
 

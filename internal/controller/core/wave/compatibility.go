@@ -12,7 +12,7 @@ const maxRefusalCount = 256
 
 // hostVMMs is what a host has reported about its VMMs. It is not stored, since each session repeats it.
 type hostVMMs struct {
-	canReportQEMU, lacksStandin bool
+	canReportQEMU, lacksStandin, hasLibvirt bool
 	// qemuSupport is nil until the first report of the agent's boot.
 	qemuSupport *apiv1.QemuSupport
 	qemuBootID  uint64
@@ -29,7 +29,7 @@ type refusal struct {
 }
 
 func (s *Scheduler) buildOffer(h *Host) placement.Offer {
-	return placement.Offer{Networks: placement.NewNetworkSet(h.Networks, h.ListNetworkStatuses()...), QEMU: h.qemuSupport, LacksStandin: h.lacksStandin}
+	return placement.Offer{Networks: placement.NewNetworkSet(h.Networks, h.ListNetworkStatuses()...), QEMU: h.qemuSupport, LacksStandin: h.lacksStandin, HasLibvirt: h.hasLibvirt}
 }
 
 // ApplyHelloVMMs precedes the update of the host's placement.
@@ -38,6 +38,7 @@ func (s *Scheduler) ApplyHelloVMMs(h *Host, hello *nodepb.HostHello) {
 		h.qemuSupport = nil
 	}
 	h.canReportQEMU, h.lacksStandin, h.qemuBootID = hello.CanReportQemuSupport, hello.LacksStandin, hello.BootId
+	h.hasLibvirt = hello.Libvirt.GetIsEnabled()
 	if hello.QemuSupport != nil {
 		h.qemuSupport = s.fleet.InternQEMU(hello.QemuSupport)
 	} else {

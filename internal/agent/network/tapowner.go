@@ -1,0 +1,107 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/vishvananda/netlink"
+
+	"drainless/internal/vmm"
+)
+
+// ownerInstance forwards the frames of a VMM that creates and connects its own taps. Those end with
+// the source's VMM, so no address is pinned to them, and no network is verified.
+type ownerInstance struct {
+	*instance
+	owner vmm.TapOwner
+	// mutex orders the setup of the taps before the other uses of the instance's nics and receiver.
+	mutex sync.Mutex
+}
+
+func (d *Driver) wrapTapOwner(guest vmm.Instance, owner vmm.TapOwner, config vmm.Config) vmm.Instance {
+	o := &ownerInstance{instance: d.newInstance(guest, config, nil), owner: owner}
+	o.loadTaps()
+	owner.NotifyTaps(func() {
+		if err := o.prepareTaps(config.IsIncoming); err != nil {
+			o.logger.Error("could not prepare the taps, so a pause will lose frames", "error", err)
+		}
+	})
+	return o
+}
+
+// loadTaps makes the instance visible if it has taps.
+func (o *ownerInstance) loadTaps() {
+	for index, device := range o.owner.ListTaps() {
+		o.nics = append(o.nics, nic{index: index, address: device.Address, tapName: device.Name, isTransient: true})
+	}
+	if len(o.nics) > 0 {
+		o.driver.instances.Store(o.directory, o.instance)
+	}
+}
+
+func (o *ownerInstance) prepareTaps(isIncoming bool) (err error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.ctx.Err() != nil {
+		return nil
+	}
+	o.loadTaps()
+	for _, device := range o.nics {
+		link, err := netlink.LinkByName(device.tapName)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(addGuestHooks(link), netlink.LinkSetTxQLen(link, tapQueueLength)); err != nil {
+			return err
+		}
+	}
+	if !isIncoming || len(o.nics) == 0 {
+		return nil
+	}
+	if o.receiver, err = startReceiver(o.ctx, o.nics, make([]*tap, len(o.nics))); err != nil {
+		return err
+	}
+	for _, port := range o.receiver.ports {
+		port.mirror.runAfterReading(func() { _ = port.mirror.injectFrame(placeholderFrame) }) // A failure costs at most one frame.
+	}
+	return nil
+}
+
+func (o *ownerInstance) hasTaps() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return len(o.nics) > 0
+}
+
+func (o *ownerInstance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions) error {
+	if err := o.owner.PrepareMigration(ctx, stream, options); err != nil {
+		return err
+	}
+	if !o.hasTaps() {
+		return o.Instance.Migrate(ctx, stream, options)
+	}
+	return o.migrateWithForwarder(ctx, stream, options, nil)
+}
+
+func (o *ownerInstance) Resume(ctx context.Context) error {
+	if !o.hasTaps() {
+		return o.Instance.Resume(ctx)
+	}
+	return o.instance.Resume(ctx)
+}
+
+func (o *ownerInstance) Close() error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.instance.Close()
+}
+
+// hasEnded reports whether a transient tap is gone, so that no further frame can reach it.
+func (n *capturedNIC) hasEnded() bool {
+	if !n.isTransient {
+		return false
+	}
+	_, err := netlink.LinkByIndex(n.mirror.guestLink.Attrs().Index)
+	return errors.As(err, &netlink.LinkNotFoundError{})
+}

@@ -1,0 +1,31 @@
+package vmm
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// Disks are the devices of an instance whose VMM the agent does not control.
+type Disks interface {
+	// SetStopsDrained makes a stop by the front end wait for the pending requests, as a saved image needs.
+	SetStopsDrained(isDrained bool)
+	HasPendingRequests() bool
+	// GetStopTime returns the earliest time at which one of the stopped devices has stopped after since, or the zero time.
+	GetStopTime(since time.Time) time.Time
+}
+
+// Tap is the tap device of one NIC.
+type Tap struct {
+	Name    string
+	Address net.HardwareAddr
+}
+
+// TapOwner is an Instance whose VMM creates its taps, after the Launch.
+type TapOwner interface {
+	// NotifyTaps has onTaps called once the taps of a launched instance exist. An incoming migration waits for it.
+	NotifyTaps(onTaps func())
+	ListTaps() []Tap
+	// PrepareMigration precedes each Migrate, and returns once the destination has its taps.
+	PrepareMigration(ctx context.Context, stream Stream, options MigrationOptions) error
+}
