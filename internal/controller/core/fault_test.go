@@ -97,6 +97,9 @@ func restartLostVMs(c *coretest.Cluster) (restartCount int) {
 		}
 	}
 	for _, v := range coretest.Read(c, (*core.Core).ListVMs, &apiv1.ListVmsRequest{States: []apiv1.VmState{coretest.StateLost}}).Vms {
+		if v.MigrationId != 0 && !c.GetHost(v.LastHost).IsConnected {
+			continue // Overlapping faults can hide a source for long. It reports the outcome when it reconnects.
+		}
 		restartCount++
 		_, _ = coretest.Call(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: v.Spec.Name})
 	}
