@@ -13,7 +13,11 @@ A static test finds each assignment to a record field. It fails if two packages 
 The first probably ran ahead of the timers that poll. Its exceptions would also have hidden a missing wakeup, since the check itself supplies one.
 
 **The owner is written at its arrival.** That was first rejected for its cost, which left exceptions for `Vm.owner`, `is_active` and `is_lost`. A migration now writes 7 records in three groups instead of 5 in two.
-Its cost to a large wave is not measured. The exceptions that remain in `coretest/exceptions.go` are the progress and the result of an open attempt, a store's log position and one statistic.
+An open attempt's state, result and hold decide when it ends, so they are written too. That added one record to a migration, and removed the step that put a VM and its attempt into every group together. The exceptions that remain in `coretest/exceptions.go` are an attempt's progress and statistics, the barrier's time, a store's log position and one statistic of a wave.
+
+**Predicates and views.** A second static test follows the call graph from each function whose name starts with `is`, `has`, `can`, `get`, `find`, `list`, `describe`, `explain` or the like. It fails if one reaches a write, a command, a work queue or a timer. It found six, among them `getOwner`, which could create a host's record, and `shouldAbandonMove`, which armed a timer. It does not see assignments to fields outside the records.
+
+**Text in decisions.** Three comparisons remain, because another program fixes the text: `nodepb.AgentRestartReason`, a constant of e5a5bb6's protocol and records; the prefix that `upgrade.go` converts; and two untyped errors and a log line of the embedded etcd.
 
 **Wrong guess.** A 3 ms delay in a synchronized drain was blamed on that write. Its cause was saving the barrier's time, since commands wait behind writes. That field stays unsaved.
 

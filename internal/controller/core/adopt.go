@@ -151,9 +151,9 @@ func (c *Core) requireDescription(v *vm, h *host) *nodepb.CommandReply {
 	return k.Reply
 }
 
-// isAwaitingDescription reports whether a copy may yet become the owner, so that no stop, start or
-// attempt may take the VM to have none. A host that does not answer delays them by arrivalDelay.
-func (c *Core) isAwaitingDescription(v *vm) bool {
+// waitForDescription makes v wait, and reports that it does, while a copy may yet become the owner, so that no
+// stop, start or attempt may take the VM to have none. A host that does not answer delays them by arrivalDelay.
+func (c *Core) waitForDescription(v *vm) bool {
 	for k := range v.calls.ScanRequired {
 		if k.Kind == calls.Describe && k.Reply == nil && !c.clock.IsDeadlineReached(k.CreateTime.Add(arrivalDelay)) && !c.isClaimOverdue(v, c.hosts[k.Link.HostName]) {
 			v.wait = lifecycle.NewWait(lifecycle.WaitForHost, k.Link.HostName+" reports a copy of the VM, and has yet to show its grant")

@@ -123,8 +123,7 @@ func (c *Core) handleUnexpectedAttempt(v *vm, source *host, report *nodepb.CopyR
 	}
 }
 
-// applyResult keeps a source's result. The source repeats it until the attempt
-// is final, so an open attempt needs no write for it.
+// applyResult keeps a source's result. The source repeats it until the attempt is final.
 func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 	if v := c.vms[result.VmId]; v != nil {
 		if a := v.attempt; a != nil && a.Id == result.AttemptId && a.source == h && a.Result == nil {
@@ -134,25 +133,27 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		c.vmQueue.Push(v)
 	}
 	if a := c.attempts.Get(result.AttemptId); a != nil && a.Source == h.Name {
-		// An open attempt is written when it closes, and its source repeats the result until then.
-		if ownership.IsFinal(a.State) && a.Result == nil {
-			a.edit().Migration.Result = proto.CloneOf(result)
-		} else {
-			a.Result = proto.CloneOf(result)
+		if a.Result == nil {
+			migration := a.edit().Migration
+			migration.Result, migration.SentBytes = newStoredResult(result), max(a.SentBytes, result.Metrics.GetSentBytes())
+			a.correctPause()
 		}
-		// Unknown fields have no size limit, and a record that etcd refuses ends every term.
-		if a.Result.ProtoReflect().SetUnknown(nil); a.Result.Metrics != nil {
-			a.Result.Metrics.ProtoReflect().SetUnknown(nil)
-		}
-		a.Result.Reason, a.Result.Destination = text.TruncateReason(result.Reason), text.TruncateReason(result.Destination)
-		a.SentBytes = max(a.SentBytes, result.Metrics.GetSentBytes())
-		a.correctPause()
 		if !ownership.IsFinal(a.State) {
 			return
 		}
 	}
 	c.acknowledgeResult(h, result)
 	c.writes.Flush()
+}
+
+// newStoredResult bounds the size of result, since a record that etcd refuses ends every term.
+func newStoredResult(result *apiv1.AttemptResult) *apiv1.AttemptResult {
+	stored := proto.CloneOf(result)
+	if stored.ProtoReflect().SetUnknown(nil); stored.Metrics != nil {
+		stored.Metrics.ProtoReflect().SetUnknown(nil)
+	}
+	stored.Reason, stored.Destination = text.TruncateReason(result.Reason), text.TruncateReason(result.Destination)
+	return stored
 }
 
 // correctPause extends the pause to the guest's first step, if the source may have ended it at a disk's
@@ -162,11 +163,12 @@ func (a *attempt) correctPause() {
 	if !ownership.IsHandedOver(a.stored) || metrics.GetCommitNs() == 0 || delayNs <= 0 || !a.Result.WasInDoubt && delayNs <= metrics.PauseNs {
 		return
 	}
-	missingNs := max(0, delayNs-metrics.CommitNs)
-	metrics.PauseNs += missingNs
-	metrics.CommitNs += missingNs
+	if missingNs := delayNs - metrics.CommitNs; missingNs > 0 {
+		edited := a.edit().Migration.Result.Metrics
+		edited.PauseNs, edited.CommitNs = metrics.PauseNs+missingNs, delayNs
+	}
 	if a.Result.Reason != "" { // Only a fence completes an attempt with a reason.
-		a.Result.Reason = "a replica's fence is at the destination's grant; the destination has reported the end of the pause"
+		writes.Set(a.writes, a.stored, &a.Result.Reason, "a replica's fence is at the destination's grant; the destination has reported the end of the pause")
 	}
 }
 
@@ -180,10 +182,12 @@ func (c *Core) acknowledgeResult(source *host, result *apiv1.AttemptResult) {
 func (c *Core) advanceAttempt(v *vm) {
 	a := v.attempt
 	if report := c.getOwnerReport(v); report.GetAttemptId() == a.Id && hasCopy(report) {
-		a.stored.IsFirstStepPending, a.stored.ResumeDelayNs = report.IsFirstStepPending, report.ResumeDelayNs
+		writes.Set(c.writes, a.stored, &a.stored.IsFirstStepPending, report.IsFirstStepPending)
+		a.stored.ResumeDelayNs = report.ResumeDelayNs
 		a.correctPause()
 		if report.IsHeld {
-			a.stored.IsHeld, a.HoldNs, a.ForwardedCompletionCount = true, report.HoldNs, report.ForwardedCompletionCount
+			writes.Set(c.writes, a.stored, &a.stored.IsHeld, true)
+			a.HoldNs, a.ForwardedCompletionCount = report.HoldNs, report.ForwardedCompletionCount
 		}
 	}
 	if c.canSupersedeAttempt(v) && c.scheduler.GetDrainingWave(&v.schedule) != nil {
@@ -205,17 +209,14 @@ func (c *Core) advanceAttempt(v *vm) {
 			c.scheduleReconcile(v, h.GetUnreachableTime())
 		}
 	}
-	previousState, state := a.State, ownership.GetOpenState(v.Vm, a.stored, a.source.getFacts(v), isSourceSettled)
-	a.State = state
-	if a.State != previousState && a.isInDoubt() {
+	state := ownership.GetOpenState(v.Vm, a.stored, a.source.getFacts(v), isSourceSettled)
+	if writes.Set(c.writes, a.stored, &a.State, state) && a.isInDoubt() {
 		c.config.Logger.Warn("a VM is paused by a handoff in doubt",
 			"vm", a.VmName, "migration_id", text.FormatID(a.Id), "state", a.State.String())
 		// A source that merely has not answered yet has paused nothing.
 		if !isSourceSettled || !v.IsActive {
 			c.scheduler.CountLongPause(&a.schedule)
 		}
-		// A new leader must show this even while the source is disconnected.
-		a.edit().Migration.State = state
 	}
 	c.scheduler.UpdateSlot(&a.schedule, c.hasTimedOut(a))
 }

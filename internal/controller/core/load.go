@@ -37,7 +37,6 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		unknownVMs:   map[uint64]*vm{},
 	}
 	c.dispatcher = calls.NewDispatcher(c.writes, c.clock, func() uint64 { return c.config.Term }, config.Random.Uint64()>>1)
-	c.writes.BeforeFlush = c.saveCounterparts
 	c.requests = apicall.LoadRequests(c.writes, c.clock, record.Select[*record.Request](records))
 	c.tombstones = writes.LoadBoundedSet(c.writes, record.Select[*record.Tombstone](records), maxTombstoneCount)
 	c.Features = features.Load(features.Config{

@@ -15,14 +15,14 @@ import (
 	"drainless/internal/handoff"
 )
 
-func TestMigrationWritesThreeTimesAndRaisesTheGrant(t *testing.T) {
+func TestMigrationWritesEachStepOnceAndRaisesTheGrant(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 2, 3)
 	require.EqualValues(t, 1, c.CreateVM("vm", "host-0").GrantNumber)
 	before := c.WriteCount
 	drain := c.WaitForDrain(c.DrainHosts(1, "host-0"))
 	require.EqualValues(t, 1, drain.CompletedCount)
-	// The drain: host, wave and request, then permit, host and wave, then wave. The attempt: VM and attempt at the grant, the arrival and the end, and the wave's count.
-	require.Equal(t, 7+7, c.WriteCount-before)
+	// The drain: host, wave and request, then permit, host and wave, then wave. The attempt: VM and attempt at the grant, the arrival and the end, the attempt at its result, and the wave's count.
+	require.Equal(t, 7+8, c.WriteCount-before)
 
 	migration := c.GetLastMigration()
 	require.Equal(t, coretest.MigrationCompleted, migration.State)

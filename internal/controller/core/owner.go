@@ -88,7 +88,7 @@ func (c *Core) getOwner(v *vm) *host {
 	if !v.IsActive {
 		return nil
 	}
-	return c.getOrAddHost(v.Owner.Host)
+	return c.hosts[v.Owner.Host]
 }
 
 // getOwnerReport returns nil if the VM is not active or its owner is disconnected.

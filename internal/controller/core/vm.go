@@ -88,6 +88,9 @@ func (c *Core) newVM(value *record.Vm) *vm {
 }
 
 func (c *Core) addVM(value *record.Vm) *vm {
+	if value.IsActive {
+		c.getOrAddHost(value.Owner.Host)
+	}
 	v := c.newVM(value)
 	v.calls = c.dispatcher.NewSet(value.Spec.Id, waveVM{c, v})
 	c.vms[v.Spec.Id] = v
@@ -144,7 +147,7 @@ func (c *Core) reconcileVM(v *vm) {
 	v.wait = lifecycle.Wait{}
 	c.reconcileOwnership(v)
 	c.updateStaleness(v)
-	isOwnerUndecided := !v.IsActive && c.isAwaitingDescription(v)
+	isOwnerUndecided := !v.IsActive && c.waitForDescription(v)
 	if v.attempt != nil && !isOwnerUndecided {
 		c.advanceAttempt(v)
 	}

@@ -31,16 +31,22 @@ func (r *Registry) findAgentlessNode(name string) *node {
 	return nil
 }
 
-// GetOrAddAgentless returns the host that stands for the store node or the controller with name. It writes nothing.
+// GetOrAddAgentless returns the host that stands for the store node or the controller with name.
+// An unknown name becomes a store node.
 func (r *Registry) GetOrAddAgentless(name string) *Host {
+	if r.agentlessHosts[name] == nil && r.findAgentlessNode(name) == nil {
+		r.config.Storage.GetOrAddStore(name)
+	}
+	return r.getAgentless(name)
+}
+
+// getAgentless needs a store node or a controller with name. It writes nothing.
+func (r *Registry) getAgentless(name string) *Host {
 	h := r.agentlessHosts[name]
 	if h != nil {
 		return h
 	}
 	n := r.findAgentlessNode(name)
-	if n == nil {
-		n = r.getStoreNode(r.config.Storage.GetOrAddStore(name))
-	}
 	h = &Host{Host: &record.Host{Name: name, Labels: map[string]string{PoolLabel: agentlessPool}}, registry: r, node: n}
 	r.agentlessHosts[name], n.host = h, h
 	h.copyNodeState()
@@ -77,7 +83,7 @@ func (n *node) refreshAgentless() {
 
 // loadMember gives a host its entry in its current wave or, if it is in none, in its latest.
 func (r *Registry) loadMember(member *record.WaveHost) {
-	h := r.GetMemberHost(member)
+	h := r.GetOrAddMemberHost(member)
 	isInWave := member.Host.Phase < apiv1.WaveHostPhase_WAVE_HOST_PHASE_DONE
 	if previous := h.member.GetHost(); !isInWave && previous != nil && (previous.EndUnixNs == 0 || previous.EndUnixNs >= member.Host.EndUnixNs) {
 		return
@@ -87,8 +93,8 @@ func (r *Registry) loadMember(member *record.WaveHost) {
 	}
 }
 
-// GetMemberHost returns the host that member names.
-func (r *Registry) GetMemberHost(member *record.WaveHost) *Host {
+// GetOrAddMemberHost returns the host that member names.
+func (r *Registry) GetOrAddMemberHost(member *record.WaveHost) *Host {
 	if member.Machine != nil {
 		return r.GetOrAddAgentless(member.Host.Name)
 	}

@@ -142,7 +142,7 @@ func (r *Registry) FindMachines(names []string) ([]*Host, error) {
 	}
 	return findEach(names, func(name string) (*Host, error) {
 		if isAgentless(name) {
-			return r.GetOrAddAgentless(name), nil
+			return r.getAgentless(name), nil
 		}
 		_, err := r.FindHost(name)
 		return nil, cmp.Or(err, apicall.NewInvalidError("%s is a host, and cannot be in one list with store nodes or controllers", name))

@@ -37,7 +37,7 @@ func (r *Registry) loadFormat3Permits(waves []*record.Wave, members []*record.Wa
 	}
 	if !r.config.IsFeatureEnabled(feature.Records4) {
 		for _, member := range members {
-			if h := r.GetMemberHost(member); !h.IsAgentless() {
+			if h := r.GetOrAddMemberHost(member); !h.IsAgentless() {
 				h.upgradeMaintenance(member, policies[member.WaveId])
 			}
 		}

@@ -50,8 +50,8 @@ func (g *group) recordReplacedVoter(s *Store, voter *record.Member) {
 }
 
 func (m *Manager) isDirectoryAbsent(member *record.Member) bool {
-	s := m.GetOrAddStore(member.Store)
-	return !s.isPresent() || s.Position.GetIncarnation() != member.Incarnation
+	s, _ := m.stores.Get(member.Store)
+	return s == nil || !s.isPresent() || s.Position.GetIncarnation() != member.Incarnation
 }
 
 // listAbsentDirectories returns the voters that were replaced, or are being rebuilt in place, and whose incarnation is not connected.

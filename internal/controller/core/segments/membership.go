@@ -67,7 +67,7 @@ func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 // chooseEndOfMove returns the promotion or the abandonment of the learner, or nil.
 func (m *Manager) chooseEndOfMove(g *group) *record.Segment {
 	learner := &g.replicas[learnerIndex]
-	if m.shouldAbandonMove(g) && !testhook.IsMutated(testhook.DropAbandonment) {
+	if (m.isMoveObsolete(g) || m.timeLearnerFailure(g)) && !testhook.IsMutated(testhook.DropAbandonment) {
 		testhook.MarkBranch("controller.abandon_move")
 		return g.newSuccessor()
 	}
@@ -91,7 +91,8 @@ func (m *Manager) chooseEndOfMove(g *group) *record.Segment {
 	return next
 }
 
-func (m *Manager) shouldAbandonMove(g *group) bool {
+// isMoveObsolete reports whether the learner can no longer serve the purpose of its move.
+func (m *Manager) isMoveObsolete(g *group) bool {
 	learner, leaving := &g.replicas[learnerIndex], &g.replicas[g.LearnerSlot]
 	s := learner.store
 	if s.isDead || s.hasDeletedDisk(g.disk) || s.IsConnected() && !learner.isCurrent() {
@@ -102,8 +103,15 @@ func (m *Manager) shouldAbandonMove(g *group) bool {
 		// A rebuild in place would only start again, unless the slot can move elsewhere.
 		return (s.IsRemoved || s.isFailing || lacksSpace) && !learner.isCopied && m.chooseTarget(g, int(g.LearnerSlot)) != nil
 	}
-	if s.IsRemoved || s.isFailing || lacksSpace && !learner.isCopied {
-		return true
+	return s.IsRemoved || s.isFailing || lacksSpace && !learner.isCopied
+}
+
+// timeLearnerFailure tracks how long the learner of a move to another store has failed, and reports a timeout.
+func (m *Manager) timeLearnerFailure(g *group) bool {
+	learner := &g.replicas[learnerIndex]
+	s := learner.store
+	if s == g.replicas[g.LearnerSlot].store {
+		return false
 	}
 	m.updateMove(g)
 	if learner.isCurrent() && s.heartbeat.GetDiskError() == "" && !learner.isBehind && learner.findDisconnectedVoter() == nil {

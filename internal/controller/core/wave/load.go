@@ -16,7 +16,7 @@ func (s *Scheduler) Load(records []record.Record) error {
 		if w == nil || w.patch == nil {
 			return fmt.Errorf("host %q is in wave %016x, which has no record", value.Host.Name, value.WaveId)
 		}
-		h := unwrapHost(s.machines.GetMemberHost(value))
+		h := unwrapHost(s.machines.GetOrAddMemberHost(value))
 		if h.IsAgentless() && value.Host.Phase < hostDone {
 			h.WaveId = w.Id
 			w.hosts.Set(h.Name, h)

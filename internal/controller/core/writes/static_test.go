@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -55,8 +56,6 @@ var unsavedFunctions = map[string]string{
 	"core.UpdateVM":             takesAddress,
 	"segments.HandleHeartbeat":  isReportedAgain,
 	"wave.startWaveAttempt":     isReportedAgain,
-	"core.applyResult":          isReportedAgain,
-	"core.correctPause":         isReportedAgain,
 	"core.advanceAttempt":       isReportedAgain,
 	"core.advanceSource":        isReportedAgain,
 	"core.ReleaseBarrier":       isReportedAgain,
@@ -64,12 +63,20 @@ var unsavedFunctions = map[string]string{
 	"core.reconcileUnknownVM":   "a placeholder has no record",
 }
 
-func TestOnePackageWritesEachRecordFieldAndSavesIt(t *testing.T) {
-	loaded, err := packages.Load(&packages.Config{Mode: packages.LoadSyntax}, "drainless/internal/controller/core/...")
+var loadCoreOnce = sync.OnceValues(func() ([]*packages.Package, error) {
+	return packages.Load(&packages.Config{Mode: packages.LoadSyntax}, "drainless/internal/controller/core/...")
+})
+
+func loadCore(t *testing.T) []*packages.Package {
+	loaded, err := loadCoreOnce()
 	require.NoError(t, err)
 	require.Zero(t, packages.PrintErrors(loaded))
+	return loaded
+}
+
+func TestOnePackageWritesEachRecordFieldAndSavesIt(t *testing.T) {
 	writers, usedExceptions := map[string][]string{}, map[string]bool{}
-	for _, p := range loaded {
+	for _, p := range loadCore(t) {
 		for _, function := range listFunctions(p) {
 			name := p.Name + "." + function.Name.Name
 			function.visitTargets(func(target ast.Expr, isSet bool) {

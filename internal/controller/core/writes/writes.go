@@ -31,8 +31,6 @@ type Sink interface {
 type Group struct {
 	// Observe, if not nil, gets each record that Flush writes.
 	Observe func(record.Record)
-	// BeforeFlush, if not nil, may add records to each group.
-	BeforeFlush func()
 
 	sink           Sink
 	savedRecords   []record.Record
@@ -76,9 +74,6 @@ func (g *Group) Create(value record.Record) {
 // Delete removes a record, even if the group also edits it.
 func (g *Group) Delete(value record.Record) { g.deletedRecords = append(g.deletedRecords, value) }
 
-// ListEditedRecords returns the records that the next Flush writes.
-func (g *Group) ListEditedRecords() []record.Record { return g.savedRecords }
-
 // SendToHost sends toHost after the group's write.
 func (g *Group) SendToHost(session Session, toHost *nodepb.HostCommand) {
 	g.commands = append(g.commands, command{session: session, toHost: toHost})
@@ -94,9 +89,6 @@ func (g *Group) RunAfterWrite(callback func()) { g.callbacks = append(g.callback
 
 // Flush emits the group's write and then its commands, and starts the next group.
 func (g *Group) Flush() {
-	if g.BeforeFlush != nil {
-		g.BeforeFlush()
-	}
 	if changeCount := len(g.savedRecords) + len(g.deletedRecords); changeCount > 0 {
 		changes := make([]record.Change, 0, changeCount)
 		for _, value := range g.savedRecords {
