@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/replica"
@@ -27,8 +30,11 @@ func (w *world) rebalanceStores() {
 		return
 	}
 	config := w.members.drawLatestConfig()
-	hasData := func(d *storeDaemon) bool { return d.reports[config.Index].GetLiveBytes() > 0 }
-	if !slices.ContainsFunc(w.stores, hasData) {
+	isEmptyVoter := func(d *storeDaemon) bool {
+		return d.reports[config.Index].GetLiveBytes() == 0 && slices.ContainsFunc(config.Members[:], func(member vdisk.Member) bool { return member.Node == d.name })
+	}
+	// An empty segment does not move. Nor does one whose voter's directory from before a restore is still awaited.
+	if slices.ContainsFunc(w.stores, isEmptyVoter) || slices.ContainsFunc(config.Members[:], w.isDirectoryAwaited) {
 		return
 	}
 	w.recordEvent("the voters of segment %d report more data than the other nodes", config.Index)
@@ -64,4 +70,10 @@ func (d *storeDaemon) addSizes(heartbeat *nodepb.StoreHeartbeat) {
 	if slices.Contains(d.fullStores, d.name) {
 		heartbeat.LiveBytes = new(heartbeat.GetLiveBytes() + otherDiskBytes)
 	}
+}
+
+func (w *world) isDirectoryAwaited(member vdisk.Member) bool {
+	stored := &record.Store{Name: member.Node}
+	w.checkError("decode a store's record", proto.Unmarshal(w.controller.etcd.records[stored.GetKey()], stored))
+	return stored.AwaitedIncarnation != 0
 }

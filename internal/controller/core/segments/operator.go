@@ -189,6 +189,19 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 			}
 		}
 	}
+	if s.replacedCount == 0 {
+		return ""
+	}
+	// Until a quorum has installed the version without s, the hosts use the one before it.
+	var diskNames []string
+	for g := range m.unsharedGroups {
+		if slices.Contains(g.ReplacedStores, s.Name) && g.countVoters(func(r *replica) bool { return r.isVoting() && isRunning(r.store) }) < vdisk.Quorum {
+			diskNames = append(diskNames, g.disk.Name)
+		}
+	}
+	if len(diskNames) > 0 {
+		return fmt.Sprintf("disk %q needs store node %s until two running voters have the configuration that replaces it", slices.Min(diskNames), s.Name)
+	}
 	return ""
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -85,4 +86,22 @@ func listVersions(records []record.Record, storeName string) (versions []uint32)
 		}
 	}
 	return versions
+}
+
+// The simulation found this: a wave released the source of a move and a remaining voter together.
+func TestReplacedVoterMayNotStopBeforeAQuorumHasItsSuccessor(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 4)
+	c.CreateDisk("data", coretest.Mebibyte)
+	c.WaitForRedundancy()
+	c.StartMove()
+	c.WaitUntil("the leader has promoted the learner", func() bool {
+		stored := &record.Disk{Name: "data"}
+		require.NoError(t, proto.Unmarshal(c.Term.WrittenValues[stored.GetKey()], stored))
+		return stored.Segments[0].Version == 3
+	})
+	request := &apiv1.SetStoreMaintenanceRequest{Name: "store-0", DurationNs: int64(time.Hour)}
+	_, err := c.Term.Core.SetStoreMaintenance(request)
+	require.ErrorContains(t, err, "until two running voters have the configuration that replaces it")
+	c.WaitForRemoval("store-0")
+	coretest.MustCall(c, (*core.Core).SetStoreMaintenance, request)
 }
