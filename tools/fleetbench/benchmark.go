@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -21,13 +23,14 @@ import (
 )
 
 const (
-	allStepNames   = "plan,failover,instant,uneven,reconnect,rack,default,crash"
-	linkLatency    = 200 * time.Microsecond
-	storageLatency = 2 * time.Millisecond
-	basePort       = 17400
-	guestsPerHost  = 2
-	stepTimeout    = 10 * time.Minute
-	pollInterval   = 100 * time.Millisecond
+	allStepNames                     = "plan,failover,instant,uneven,reconnect,node,rack,crash,sustain"
+	linkLatency                      = 200 * time.Microsecond
+	storageLatency                   = 2 * time.Millisecond
+	basePort                         = 17400
+	guestsPerHost                    = 2
+	stepTimeout                      = 10 * time.Minute
+	maxControllerBytes, maxEtcdBytes = 8 << 30, 3 << 30
+	pollInterval                     = 100 * time.Millisecond
 )
 
 type benchmark struct {
@@ -44,7 +47,11 @@ type benchmark struct {
 	transfers  transferLog
 	vmCount    int
 	crashCount atomic.Int32
-	missCount  int
+	// peakMemoryBytes is the highest anonymous memory that any controller has had.
+	peakMemoryBytes atomic.Uint64
+	// hostsByVM is set by verifyRecords.
+	hostsByVM map[string]string
+	missCount atomic.Int32
 	// failedStoreCount simulated store nodes stay down.
 	failedStoreCount int
 }
@@ -63,7 +70,7 @@ func printFigure(label, format string, arguments ...any) {
 // printTarget prints a figure that has a target. A miss fails the run at its end.
 func (b *benchmark) printTarget(isMet bool, label, format string, arguments ...any) {
 	if !isMet {
-		b.missCount++
+		b.missCount.Add(1)
 		format += "  MISSED"
 	}
 	printFigure(label, format, arguments...)
@@ -72,24 +79,24 @@ func (b *benchmark) printTarget(isMet bool, label, format string, arguments ...a
 func (b *benchmark) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	steps := []func(context.Context) error{b.startFleet, b.createRealVMs}
+	steps := []func(context.Context) error{b.startFleet}
 	for name := range strings.SplitSeq(b.stepNames, ",") {
 		step := map[string]func(context.Context) error{
 			"plan": b.measurePlan, "failover": b.runFaultyWave, "instant": b.runInstantWave, "uneven": b.runUnevenWave, "reconnect": b.reconnectAllHosts,
-			"rack": b.runRackWave, "default": b.runDefaultWave, "crash": b.runCrashingWaves,
+			"node": b.rebuildNode, "rack": b.runRackWave, "crash": b.runCrashingWaves, "sustain": b.runFleetWave,
 		}[name]
 		if step == nil {
 			return fmt.Errorf("-steps has %q, expected some of %s", name, allStepNames)
 		}
 		steps = append(steps, step)
 	}
-	for _, step := range append(steps, b.verifyRecords, b.verifyGuests) {
+	for _, step := range append(steps, b.verifyRecords, b.countLinks, b.verifyGuests) {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
-	if b.missCount > 0 {
-		return fmt.Errorf("%d targets were missed", b.missCount)
+	if b.missCount.Load() > 0 {
+		return fmt.Errorf("%d targets were missed", b.missCount.Load())
 	}
 	return nil
 }
@@ -134,13 +141,6 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 		return err
 	}
 
-	b.printProgress("creating %d simulated hosts and their VMs", b.hostCount)
-	b.fleet = simhost.NewFleet(simhost.Config{
-		Seed: rand.Uint64(), Verifier: verifyInsecurely, LinkLatency: linkLatency, StorageLatency: storageLatency, GetTransferTime: b.drawTransferTime,
-	})
-	if err := b.startProxies(plan); err != nil {
-		return err
-	}
 	credentials, err := issueCredentials(b.getAuthorityDirectory(), b.credentialsDirectory, pki.RoleController, "seeder")
 	if err != nil {
 		return err
@@ -149,16 +149,27 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	b.printProgress("creating %d simulated hosts and their VMs", b.hostCount)
+	b.fleet = simhost.NewFleet(simhost.Config{
+		Seed: rand.Uint64(), Verifier: verifyInsecurely, Signer: signer, LinkLatency: linkLatency, StorageLatency: storageLatency, GetTransferTime: b.drawTransferTime,
+		RebuildBytesPerSecond: realRebuildBytesPerSecond * b.timeScale,
+	})
+	if err := b.startProxies(plan); err != nil {
+		return err
+	}
 	var seeded *seeder
-	b.fleet.Update(func(world *simhost.World) { seeded, err = seedWorld(world, b.settings, signer) })
+	b.fleet.Update(func(world *simhost.World) { seeded, err = seedNodes(world, b.settings) })
 	if err != nil {
 		return err
 	}
 	b.printProgress("writing %d records to etcd", len(seeded.records))
-	if err := b.seedEtcd(ctx, plan, seeded.records); err != nil {
+	var filler sync.WaitGroup
+	filler.Go(func() { b.fleet.Update(seeded.fillNodes) })
+	err = b.seedEtcd(ctx, plan, seeded.records)
+	if filler.Wait(); err != nil {
 		return fmt.Errorf("seed etcd: %w", err)
 	}
-	b.vmCount, seeded.records, seeded.planner = seeded.vmCount+guestsPerHost*b.realHostCount, nil, nil
+	b.vmCount, seeded.records = seeded.vmCount+guestsPerHost*b.realHostCount, nil
 	debug.FreeOSMemory()
 	go b.fleet.Run(ctx)
 
@@ -178,14 +189,22 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	if err := b.waitForStatus(ctx, "the controllers", func(status *apiv1.ClusterStatus) bool { return countConnected(status) == b.controllerCount }); err != nil {
 		return err
 	}
+	go b.sampleMemory(ctx)
+	if err := b.createRealVMs(ctx); err != nil {
+		return err
+	}
 	b.printProgress("connecting the simulated nodes")
 	if err := b.connectNodes(ctx, seeded.stores); err != nil {
 		return err
 	}
 	fmt.Println("Fleet")
 	printFigure("real", "%d controllers with etcd, %d hosts, %d guests, 3 store nodes", b.controllerCount, b.realHostCount, guestsPerHost*b.realHostCount)
-	printFigure("simulated, each with its own TLS stream", "%d hosts, %d VMs, %d store nodes, %d segments", b.hostCount, seeded.vmCount, b.getStoreCount(), seeded.segmentCount)
-	return b.waitForAllNodes(ctx)
+	printFigure("simulated, each with its own TLS stream", "%d hosts, %d VMs, %d store nodes, %d segments, %d cells",
+		b.hostCount, seeded.vmCount, b.getStoreCount(), seeded.segmentCount, seeded.layout.GetCount())
+	if err := b.waitForAllNodes(ctx); err != nil {
+		return err
+	}
+	return b.printResources(ctx)
 }
 
 func (b *benchmark) connectNodes(ctx context.Context, stores []*simhost.Store) error {
@@ -248,7 +267,8 @@ func (b *benchmark) waitForStatus(ctx context.Context, subject string, isDone fu
 		}
 		if time.Since(printTime) > 5*time.Second {
 			printTime = time.Now()
-			b.printProgress("waiting for %s: leader %s, %d controllers, %d hosts, %d store nodes", subject, status.Leader, countConnected(status), status.ConnectedHostCount, status.ConnectedStoreCount)
+			b.printProgress("waiting for %s: leader %s, %d controllers, %d hosts, %d store nodes, %d degraded segments",
+				subject, status.Leader, countConnected(status), status.ConnectedHostCount, status.ConnectedStoreCount, status.DegradedSegmentCount)
 		}
 	}
 }
@@ -260,6 +280,7 @@ func (b *benchmark) waitForAllNodes(ctx context.Context) error {
 	})
 }
 
+// createRealVMs precedes the simulated store nodes, which cannot serve a real disk.
 func (b *benchmark) createRealVMs(ctx context.Context) error {
 	for index := range guestsPerHost * b.realHostCount {
 		host := cluster.FormatNodeName(pki.RoleHost, index%b.realHostCount)
@@ -267,7 +288,23 @@ func (b *benchmark) createRealVMs(ctx context.Context) error {
 			return err
 		}
 	}
-	return b.printResources(ctx)
+	// A real node cannot copy from a simulated one, so it must get no other replica.
+	for _, node := range b.cluster.GetNodes(pki.RoleStore) {
+		request := &apiv1.SetStoreMaintenanceRequest{Name: node.Name, DurationNs: int64(24 * time.Hour), Force: true}
+		if _, err := b.cluster.Operator.SetStoreMaintenance(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sampleMemory keeps peakMemoryBytes current until ctx ends.
+func (b *benchmark) sampleMemory(ctx context.Context) {
+	for clock.Sleep(ctx, time.Second) == nil {
+		for _, node := range b.cluster.GetNodes(pki.RoleController) {
+			b.peakMemoryBytes.Store(max(b.peakMemoryBytes.Load(), node.GetResourceUsage().MemoryBytes))
+		}
+	}
 }
 
 // printResources prints the controllers' anonymous resident memory, which omits etcd's mapped file.
@@ -293,13 +330,14 @@ func (b *benchmark) printResources(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	printFigure("memory of the leader, largest follower", "%d MiB, %d MiB", leaderBytes>>20, followerBytes>>20)
+	peakBytes := max(int64(b.peakMemoryBytes.Load()), leaderBytes)
+	b.printTarget(peakBytes <= maxControllerBytes, "memory of the leader, largest follower, peak", "%d, %d, %d MiB", leaderBytes>>20, followerBytes>>20, peakBytes>>20)
 	var nodeCounts []uint32
 	for _, controller := range status.Controllers {
 		nodeCounts = append(nodeCounts, controller.NodeCount)
 	}
 	printFigure("streams of each controller", "%v", nodeCounts)
-	printFigure("etcd database", "%d MiB", etcdBytes>>20)
+	b.printTarget(etcdBytes <= maxEtcdBytes, "etcd database", "%d MiB", etcdBytes>>20)
 	printFigure("load average of the machine", "%s", strings.Fields(string(load))[0])
 	return nil
 }

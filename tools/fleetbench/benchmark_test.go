@@ -24,7 +24,6 @@ func TestWaveEndsOnTheSeededRecords(t *testing.T) {
 	b.settings = settings{hostCount: 80, controllerCount: 3, realHostCount: 2, binary: clustertest.Build(t), directory: t.TempDir(), timeScale: 100}
 	t.Cleanup(func() { require.NoError(t, b.stop()) })
 	require.NoError(t, b.startFleet(ctx))
-	require.NoError(t, b.createRealVMs(ctx))
 
 	setup := b.newThroughputSetup(0, 0, nil)
 	setup.flags = append(setup.flags, "--max-pause=1m", "--pause-limit=1m")
@@ -32,6 +31,7 @@ func TestWaveEndsOnTheSeededRecords(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, b.waitForAllNodes(ctx))
 	require.NoError(t, b.verifyRecords(ctx))
+	require.NoError(t, b.countLinks(ctx))
 	require.NoError(t, b.verifyGuests(ctx))
-	require.Zero(t, b.missCount)
+	require.Zero(t, b.missCount.Load())
 }

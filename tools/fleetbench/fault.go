@@ -26,36 +26,43 @@ func (b *benchmark) runFaultyWave(ctx context.Context) error {
 	setFailing(true)
 	defer setFailing(false)
 	var kills []interval
-	setup := b.newThroughputSetup(0, b.medianTransfer, func(waveCtx context.Context) error {
-		for _, share := range []float64{0.2, 0.6} {
-			if err := b.waitForMigrationCount(waveCtx, uint32(share*vmsPerHost*float64(b.getWaveHostCount()))); err != nil {
-				return err
-			}
-			status, err := b.getStatus(waveCtx)
-			if err != nil {
-				return err
-			}
-			b.printProgress("killing the leader %s", status.Leader)
-			leader, kill := b.cluster.GetNode(status.Leader), interval{start: time.Now()}
-			leader.Kill()
-			kill.end = time.Now()
-			kills = append(kills, kill)
-			// A restart before the takeover would let the same controller claim the term with a cold cache.
-			if _, err := b.getStatus(ctx); err != nil {
-				return err
-			}
-			b.printProgress("a new leader answers after %.1f s", time.Since(kill.start).Seconds())
-			if err := leader.Start(ctx); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	setup := b.newThroughputSetup(0, b.medianTransfer, func(waveCtx context.Context) error { return b.killLeaders(ctx, waveCtx, &kills) })
 	// The failing hosts of the wave itself fail their health check.
 	result, err := b.runCompleteWave(ctx, setup, (b.getWaveHostCount()+failingHostDivisor-1)/failingHostDivisor)
 	if err != nil {
 		return err
 	}
+	return b.printFailovers(ctx, result, kills)
+}
+
+// killLeaders kills the leader twice during the wave of waveCtx, and appends to kills.
+func (b *benchmark) killLeaders(ctx, waveCtx context.Context, kills *[]interval) error {
+	for _, share := range []float64{0.2, 0.6} {
+		if err := b.waitForMigrationCount(waveCtx, uint32(share*vmsPerHost*float64(b.getWaveHostCount()))); err != nil {
+			return err
+		}
+		status, err := b.getStatus(waveCtx)
+		if err != nil {
+			return err
+		}
+		b.printProgress("killing the leader %s", status.Leader)
+		leader, kill := b.cluster.GetNode(status.Leader), interval{start: time.Now()}
+		leader.Kill()
+		kill.end = time.Now()
+		*kills = append(*kills, kill)
+		// A restart before the takeover would let the same controller claim the term with a cold cache.
+		if _, err := b.getStatus(ctx); err != nil {
+			return err
+		}
+		b.printProgress("a new leader answers after %.1f s", time.Since(kill.start).Seconds())
+		if err := leader.Start(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *benchmark) printFailovers(ctx context.Context, result *waveResult, kills []interval) error {
 	b.printTarget(len(kills) == 2, "leaders killed", "%d", len(kills))
 	for _, kill := range kills {
 		// The first attempt that a later leader created, and the first pre-copy after it.
@@ -114,10 +121,12 @@ func (b *benchmark) verifyRecords(ctx context.Context) error {
 		return err
 	}
 	var problems []string
+	b.hostsByVM = map[string]string{}
 	b.fleet.Update(func(world *simhost.World) {
 		problems = slices.Clone(world.Violations)
 		groupHosts := map[[2]string]bool{}
 		for _, v := range vms {
+			b.hostsByVM[v.Spec.Name] = v.Host
 			running, placement := world.ListRunningHosts(v.Spec.Id), [2]string{v.Spec.Group, v.Host}
 			if v.State != apiv1.VmState_VM_STATE_RUNNING || v.Spec.Pool == simulatedPool && !slices.Equal(running, []string{v.Host}) {
 				problems = append(problems, fmt.Sprintf("%s is %s on %q and runs on %v", v.Spec.Name, v.State, v.Host, running))

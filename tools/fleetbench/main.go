@@ -21,7 +21,7 @@ type settings struct {
 	binary, directory, stepNames              string
 	diskMebibytes                             uint64
 	timeScale                                 float64
-	medianTransfer                            time.Duration
+	medianTransfer, sustainTime               time.Duration
 }
 
 // The fleet keeps the proportions of 40,000 hosts, 600,000 VMs, waves of 3,000 hosts and 2,000 open migrations.
@@ -48,7 +48,8 @@ func run() error {
 	flag.StringVar(&s.binary, "binary", "bin/drainless", "the drainless executable")
 	flag.StringVar(&s.directory, "directory", "", "directory for etcd's data and the logs, which is kept (default: a temporary one)")
 	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
-	flag.Float64Var(&s.timeScale, "time-scale", 10, "divisor of the reboots, pre-copies, health period and crash delay in the staged waves")
+	flag.DurationVar(&s.sustainTime, "sustain-time", 10*time.Minute, "how long the wave over all hosts runs")
+	flag.Float64Var(&s.timeScale, "time-scale", 10, "divisor of the rebuilds, and of the reboots, pre-copies, health period and crash delay in the staged waves")
 	flag.StringVar(&s.stepNames, "steps", allStepNames, "the measurements to run, in order")
 	flag.Parse()
 	switch {
@@ -58,6 +59,8 @@ func run() error {
 		return fmt.Errorf("-hosts is %d, expected an even number of at least 80", s.hostCount)
 	case s.diskMebibytes > 64<<20:
 		return fmt.Errorf("-disk-mib is %d, expected at most %d", s.diskMebibytes, 64<<20)
+	case s.sustainTime < time.Minute:
+		return fmt.Errorf("-sustain-time is %s, expected at least 1m", s.sustainTime)
 	case s.controllerCount < 3:
 		return fmt.Errorf("-controllers is %d, expected at least 3", s.controllerCount)
 	case s.realHostCount < 2:

@@ -5,57 +5,118 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/diskplan"
 	"drainless/internal/testing/simhost"
 )
 
-// failRack kills the simulated store nodes of one rack, and removes them so that their rebuild starts at once.
-func (b *benchmark) failRack(ctx context.Context) error {
-	// A real node cannot copy from a simulated one.
-	for _, node := range b.cluster.GetNodes(pki.RoleStore) {
-		request := &apiv1.SetStoreMaintenanceRequest{Name: node.Name, DurationNs: int64(24 * time.Hour), Force: true}
-		if _, err := b.cluster.Operator.SetStoreMaintenance(ctx, request); err != nil {
-			return err
-		}
-	}
+// maxStoreLinkCount is the target for the hosts and peers of one store node.
+const maxStoreLinkCount = 5000
+
+// rackCount is that of the store nodes at the full size.
+const rackCount = 250
+
+// rebuildStores kills the simulated store nodes that isLost selects, removes them so that their rebuild starts at once, and waits for it.
+func (b *benchmark) rebuildStores(ctx context.Context, isLost func(*simhost.Store) bool) error {
 	var names []string
+	var lostBytes uint64
+	start := time.Now()
 	b.fleet.Update(func(world *simhost.World) {
 		for index := range b.getStoreCount() {
-			if s := world.GetStore(formatStoreName(index)); s.FailureDomain == diskplan.FormatRack(0, b.getStoreCount()) {
+			if s := world.GetStore(formatStoreName(index)); s.IsUp() && isLost(s) {
 				s.Kill()
-				names = append(names, s.Name)
+				names, lostBytes = append(names, s.Name), lostBytes+s.ReplicaBytes*uint64(s.GetReplicaCount())
 			}
 		}
 	})
-	b.failedStoreCount = len(names)
+	b.failedStoreCount += len(names)
 	for _, name := range names {
 		if _, err := b.cluster.Operator.RemoveStore(ctx, &apiv1.RemoveStoreRequest{Name: name}); err != nil {
 			return err
 		}
 	}
-	return nil
+	err := b.waitForStatus(ctx, "the rebuild", func(status *apiv1.ClusterStatus) bool {
+		return status.DegradedSegmentCount == 0 && int(status.ConnectedStoreCount) == b.getStoreCount()+3-b.failedStoreCount
+	})
+	minutes := b.getUnscaledMinutes(int64(time.Since(start)))
+	b.printTarget(err == nil && minutes <= 60, "rebuild, unscaled", "%.1f minutes for %d nodes with %.0f TB", minutes, len(names), float64(lostBytes)/1e12)
+	return err
 }
 
-// runRackWave loses a rack of store nodes as a wave begins. A simulated copy takes no time, so the duration is the controller's.
+func (b *benchmark) rebuildNode(ctx context.Context) error {
+	fmt.Printf("A store node is lost; time runs %g times as fast\n", b.timeScale)
+	return b.rebuildStores(ctx, func(s *simhost.Store) bool { return s.Name == formatStoreName(1) })
+}
+
 func (b *benchmark) runRackWave(ctx context.Context) error {
-	fmt.Println("A wave during the rebuild of a rack of store nodes")
-	start := time.Now()
-	if err := b.failRack(ctx); err != nil {
-		return err
+	fmt.Printf("Wave 4: the default policy with reboots of %s, a rack of store nodes lost and the leader killed twice; time runs %g times as fast\n", realRebootTime, b.timeScale)
+	var kills []interval
+	var rebuilder errgroup.Group
+	setup := b.newDefaultSetup(3)
+	setup.companion = func(waveCtx context.Context) error {
+		// The rebuild then spans the first kill.
+		if err := b.waitForMigrationCount(waveCtx, uint32(0.15*vmsPerHost*float64(b.getWaveHostCount()))); err != nil {
+			return err
+		}
+		rebuilder.Go(func() error {
+			// A smaller fleet loses a part of the rack, in proportion.
+			remainingCount := (b.getStoreCount() + rackCount - 1) / rackCount
+			return b.rebuildStores(ctx, func(s *simhost.Store) bool {
+				if s.FailureDomain != diskplan.FormatRack(0, b.getStoreCount()) {
+					return false
+				}
+				remainingCount--
+				return remainingCount >= 0
+			})
+		})
+		return b.killLeaders(ctx, waveCtx, &kills)
 	}
-	before, err := b.getStatus(ctx)
+	result, err := b.runCompleteWave(ctx, setup, 0)
 	if err != nil {
 		return err
 	}
-	printFigure("store nodes lost, segments degraded", "%d, %d", b.failedStoreCount, before.DegradedSegmentCount)
-	if _, err := b.runCompleteWave(ctx, b.newThroughputSetup(6, b.medianTransfer, nil), 0); err != nil {
+	if err := rebuilder.Wait(); err != nil {
 		return err
 	}
-	if err := b.waitForStatus(ctx, "the rebuild", func(status *apiv1.ClusterStatus) bool { return status.DegradedSegmentCount == 0 }); err != nil {
+	if err := b.printStages(ctx, result); err != nil {
 		return err
 	}
-	printFigure("until the wave and the rebuild have ended", "%.1f s", time.Since(start).Seconds())
+	if err := b.printFailovers(ctx, result, kills); err != nil {
+		return err
+	}
 	return b.printResources(ctx)
+}
+
+// countLinks counts the hosts and the other store nodes that share a disk with each store node. The second count is an upper bound for its peers.
+func (b *benchmark) countLinks(ctx context.Context) error {
+	linksByStore := map[string]map[string]bool{}
+	for page := (&apiv1.Page{Size: apiv1.MaxPageSize}); ; {
+		response, err := b.cluster.Operator.ListDisks(ctx, &apiv1.ListDisksRequest{Page: page})
+		if err != nil {
+			return err
+		}
+		for _, disk := range response.Disks {
+			for _, store := range disk.Stores {
+				if linksByStore[store] == nil {
+					linksByStore[store] = map[string]bool{}
+				}
+				links := linksByStore[store]
+				links[b.hostsByVM[disk.VmName]] = true
+				for _, peer := range disk.Stores {
+					links[peer] = true
+				}
+			}
+		}
+		if page.Token = response.NextPageToken; page.Token == "" {
+			break
+		}
+	}
+	maxCount := 0
+	for _, links := range linksByStore {
+		maxCount = max(maxCount, len(links)-1)
+	}
+	b.printTarget(maxCount <= maxStoreLinkCount, "the most hosts and peers of one store node", "%d", maxCount)
+	return nil
 }

@@ -5,14 +5,14 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
-	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
@@ -33,6 +33,9 @@ const (
 	hostCPUCount    = 64
 	// The first VM of each host is in a group with those of groupSize-1 other hosts.
 	groupSize = 3
+	// The replicas have equal data, which fills usedStoreShare of the store nodes.
+	usedStoreShare    = 0.6
+	seededGrantNumber = 2
 )
 
 var vmGibibytes = []uint64{2, 2, 2, 4, 4, 4, 4, 8, 8, 16, 32}
@@ -45,27 +48,37 @@ func formatVMName(index int) string    { return fmt.Sprintf("simulated-vm-%06d",
 func signInsecurely([]byte) []byte      { return make([]byte, ed25519.SignatureSize) }
 func verifyInsecurely(_, _ []byte) bool { return true }
 
-// seeder gives the simulated nodes their VMs and replicas, and collects the matching records.
+// seeder has the records of a fleet in which every VM has been stopped once and runs again.
 type seeder struct {
-	world   *simhost.World
-	planner *diskplan.Planner
-	stores  []*simhost.Store
-	records []record.Change
-	// disks have no replicas until foundSegments.
-	disks []*segments.Disk
-	// diskBytes is the size of each VM's only disk. If it is zero, the disks are those of the target fleet.
-	diskBytes             uint64
+	settings
+	layout                cells.Layout
+	cells                 []*cellSeeder
+	stores                []*simhost.Store
+	records               []record.Change
 	vmCount, segmentCount int
 }
 
-// seedWorld needs the real signer, since the leader verifies the configurations when it surveys a disk.
-func seedWorld(world *simhost.World, s settings, signer vdisk.Signer) (*seeder, error) {
-	result := &seeder{world: world, planner: diskplan.New(world.Random, signer), diskBytes: s.diskMebibytes << 20}
+// cellSeeder places the disks of one cell. The cells share no store node, so they run in parallel.
+type cellSeeder struct {
+	random  *rand.Rand
+	planner *diskplan.Planner
+	vms     []*record.Vm
+	disks   []*segments.Disk
+	records []record.Change
+}
+
+// seedNodes adds the nodes to world, and builds all records.
+func seedNodes(world *simhost.World, config settings) (*seeder, error) {
+	s := &seeder{settings: config, layout: cells.NewLayout(config.hostCount+config.realHostCount, 0)}
+	for range s.layout.GetCount() {
+		random := rand.New(rand.NewPCG(world.Random.Uint64(), 0))
+		s.cells = append(s.cells, &cellSeeder{random: random, planner: diskplan.New(random)})
+	}
 	for index := range s.getStoreCount() {
 		store := world.AddStore(formatStoreName(index), diskplan.FormatRack(index, s.getStoreCount()))
 		store.Health.CapacityBytes = diskplan.StoreCapacityBytes
-		result.stores = append(result.stores, store)
-		result.addRecord(result.planner.AddStore(store.Name, store.Address, store.FailureDomain, store.GetIncarnation()))
+		s.stores = append(s.stores, store)
+		s.records = append(s.records, record.Encode(s.getCell(store.Name).planner.AddStore(store.Name, store.Address, store.FailureDomain, store.GetIncarnation())))
 	}
 	deviation := 0
 	for index := range s.hostCount {
@@ -73,95 +86,96 @@ func seedWorld(world *simhost.World, s settings, signer vdisk.Signer) (*seeder, 
 		if deviation = -deviation; index%2 == 0 {
 			deviation = world.Random.IntN(11)
 		}
-		if err := result.addHost(index, vmsPerHost+deviation, fmt.Sprintf("group-%d", index%max(s.hostCount/groupSize, 1))); err != nil {
-			return nil, err
-		}
-		world.RunUntil(time.Now())
+		s.addHost(world, index, vmsPerHost+deviation, fmt.Sprintf("group-%d", index%max(s.hostCount/groupSize, 1)))
 	}
-	return result, result.foundSegments()
-}
-
-func (s *seeder) addRecord(value record.Record) { s.records = append(s.records, record.Encode(value)) }
-
-func (s *seeder) addHost(index, vmCount int, group string) error {
-	h := s.world.AddHost(formatHostName(index), hostMemoryBytes, hostCPUCount)
-	h.FailureDomain, h.Labels = fmt.Sprintf("rack-%d", index/hostsPerDomain), map[string]string{"pool": simulatedPool}
-	s.addRecord(&record.Host{
-		Name: h.Name, BootId: h.GetBootID(), HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels,
-	})
-	for range vmCount {
-		if err := s.addVM(h, group); err != nil {
-			return err
-		}
-		group = ""
-	}
-	return nil
-}
-
-func (s *seeder) addVM(h *simhost.Host, group string) error {
-	random := s.world.Random
-	name, gibibytes := formatVMName(s.vmCount), vmGibibytes[random.IntN(len(vmGibibytes))]
-	s.vmCount++
-	spec := &apiv1.VmSpec{Id: random.Uint64(), Name: name, MemoryBytes: gibibytes << 30, VcpuCount: uint32(gibibytes / 2), Group: group, Pool: simulatedPool}
-	owner := &record.Holder{Host: h.Name, BootId: h.GetBootID(), GrantNumber: 1, AttemptId: random.Uint64()}
-	assignment := &nodepb.Assignment{Spec: spec, AttemptId: owner.AttemptId, GrantNumber: 1, BootId: owner.BootId}
-	for index, sizeBytes := range s.drawDiskSizes() {
-		disk, err := s.addDisk(fmt.Sprint(name, "-", index), sizeBytes)
-		if err != nil {
-			return err
-		}
-		grant := vdisk.Grant{Disk: vdisk.ID(disk.Id), Number: 1, Host: h.Name, BootID: owner.BootId, Attempt: owner.AttemptId}
-		spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name, SizeBytes: sizeBytes, QueueCount: 8, QueueDepth: 128})
-		assignment.Disks = append(assignment.Disks, &nodepb.DiskAssignment{Grant: vdisk.SignToken(signInsecurely, grant)})
-	}
-	s.addRecord(&record.Vm{Spec: spec, CreateUnixNs: s.world.Now().UnixNano(), LastGrantNumber: 1, IsActive: true, Owner: owner})
-	// A host that has never connected has the nil link.
-	h.HandleCommand(nil, &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{Start: &nodepb.StartCopy{Assignment: assignment}}})
-	return nil
-}
-
-func (s *seeder) drawDiskSizes() (sizes []uint64) {
-	if s.diskBytes != 0 {
-		return []uint64{s.diskBytes}
-	}
-	for range diskplan.DisksPerVM {
-		sizes = append(sizes, diskplan.DrawDiskBytes(s.world.Random))
-	}
-	return sizes
-}
-
-func (s *seeder) addDisk(name string, sizeBytes uint64) (*record.Disk, error) {
-	disk, err := s.planner.AddDisk(name, sizeBytes)
-	if err != nil {
-		return nil, fmt.Errorf("place disk %s: %w", name, err)
-	}
-	s.disks = append(s.disks, disk)
-	s.segmentCount += len(disk.Segments)
-	s.addRecord(disk.Disk)
-	return disk.Disk, nil
-}
-
-// foundSegments signs the configurations in parallel, since that is most of the seeding.
-func (s *seeder) foundSegments() error {
 	var group errgroup.Group
-	var worldMutex sync.Mutex
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, disk := range s.disks {
-		group.Go(func() error {
-			for _, token := range s.planner.SignConfigurations(disk) {
-				config, err := vdisk.VerifyToken[vdisk.SegmentConfig](verifyInsecurely, token)
-				if err != nil {
-					return err
-				}
-				worldMutex.Lock()
-				s.world.FoundSegment(config, token)
-				worldMutex.Unlock()
-			}
-			return nil
-		})
+	for _, cell := range s.cells {
+		group.Go(func() error { return cell.placeDisks(s.diskMebibytes << 20) })
 	}
-	s.disks = nil
-	return group.Wait()
+	err := group.Wait()
+	for _, cell := range s.cells {
+		s.records, cell.records = append(s.records, cell.records...), nil
+		for _, disk := range cell.disks {
+			s.segmentCount += len(disk.Segments)
+		}
+	}
+	for _, store := range s.stores {
+		store.ReplicaBytes = uint64(usedStoreShare * diskplan.StoreCapacityBytes * float64(len(s.stores)) / float64(vdisk.ReplicaCount*s.segmentCount))
+	}
+	return s, err
+}
+
+func (s *seeder) getCell(nodeName string) *cellSeeder {
+	return s.cells[s.layout.GetIndex(cells.HashName(nodeName))]
+}
+
+func (s *seeder) addHost(world *simhost.World, index, vmCount int, group string) {
+	h, random := world.AddHost(formatHostName(index), hostMemoryBytes, hostCPUCount), world.Random
+	h.FailureDomain, h.Labels = fmt.Sprintf("rack-%d", index/hostsPerDomain), map[string]string{"pool": simulatedPool}
+	s.records = append(s.records, record.Encode(&record.Host{
+		Name: h.Name, BootId: h.GetBootID(), HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels,
+	}))
+	for cell := s.getCell(h.Name); vmCount > 0; vmCount, group = vmCount-1, "" {
+		gibibytes := vmGibibytes[random.IntN(len(vmGibibytes))]
+		cell.vms = append(cell.vms, &record.Vm{
+			Spec: &apiv1.VmSpec{
+				Id: s.layout.MoveID(random.Uint64(), cells.HashName(h.Name)), Name: formatVMName(s.vmCount),
+				MemoryBytes: gibibytes << 30, VcpuCount: uint32(gibibytes / 2), Group: group, Pool: simulatedPool,
+			},
+			Owner:        &record.Holder{Host: h.Name, BootId: h.GetBootID(), GrantNumber: seededGrantNumber, AttemptId: random.Uint64()},
+			CreateUnixNs: world.Now().UnixNano(), IsActive: true, LastGrantNumber: seededGrantNumber, StartGrantNumber: seededGrantNumber, StoppedGrantNumber: seededGrantNumber - 1,
+		})
+		s.vmCount++
+	}
+}
+
+// placeDisks gives each VM one disk of diskBytes or, if that is zero, those of the target fleet.
+func (c *cellSeeder) placeDisks(diskBytes uint64) error {
+	for _, v := range c.vms {
+		sizes := []uint64{diskBytes}
+		if diskBytes == 0 {
+			sizes = nil
+			for range diskplan.DisksPerVM {
+				sizes = append(sizes, diskplan.DrawDiskBytes(c.random))
+			}
+		}
+		for index, sizeBytes := range sizes {
+			disk, err := c.planner.AddDisk(fmt.Sprint(v.Spec.Name, "-", index), sizeBytes)
+			if err == nil {
+				err = c.planner.RecordStop(disk, v.Owner.Host, v.Owner.BootId)
+			}
+			if err != nil {
+				return fmt.Errorf("place disk %d of %s: %w", index, v.Spec.Name, err)
+			}
+			v.Spec.Disks = append(v.Spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name, SizeBytes: sizeBytes, QueueCount: 8, QueueDepth: 128})
+			c.disks, c.records = append(c.disks, disk), append(c.records, record.Encode(disk.Disk))
+		}
+		c.records = append(c.records, record.Encode(v))
+	}
+	return nil
+}
+
+// fillNodes gives the simulated nodes their replicas and their running VMs.
+func (s *seeder) fillNodes(world *simhost.World) {
+	for _, cell := range s.cells {
+		for _, disk := range cell.disks {
+			for index := range disk.Segments {
+				world.FoundSegment(disk.BuildConfiguration(index))
+			}
+		}
+		for _, v := range cell.vms {
+			owner := v.Owner
+			assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: owner.AttemptId, GrantNumber: owner.GrantNumber, BootId: owner.BootId}
+			for _, disk := range v.Spec.Disks {
+				grant := vdisk.Grant{Disk: vdisk.ID(disk.Id), Number: owner.GrantNumber, Host: owner.Host, BootID: owner.BootId, Attempt: owner.AttemptId}
+				assignment.Disks = append(assignment.Disks, &nodepb.DiskAssignment{Grant: vdisk.SignToken(signInsecurely, grant)})
+			}
+			// A host that has never connected has the nil link.
+			world.GetHost(owner.Host).HandleCommand(nil, &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{Start: &nodepb.StartCopy{Assignment: assignment}}})
+			world.RunUntil(time.Now())
+		}
+	}
+	s.cells = nil
 }
 
 // seedEtcd founds the controllers' etcd cluster in their data directories, and commits records to it.

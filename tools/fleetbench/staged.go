@@ -14,10 +14,11 @@ import (
 // The times of a real fleet, before -time-scale.
 const (
 	realRebootTime = 5 * time.Minute
-	// realMedianTransfer makes the drain of 15 VMs, four at a time, take about two minutes.
-	realMedianTransfer  = 20 * time.Second
-	defaultHealthPeriod = 2 * time.Minute
-	crashDelay          = time.Minute
+	// A host sends 3.6 GiB/s in scenarios/full-host.yaml, which four migrations share.
+	realTransferPerGibibyte   = 4 * time.Second * 10 / 36
+	realRebuildBytesPerSecond = 256 << 20
+	defaultHealthPeriod       = 2 * time.Minute
+	crashDelay                = time.Minute
 )
 
 func (s settings) scaleTime(duration time.Duration) time.Duration {
@@ -32,16 +33,11 @@ func (s settings) getUnscaledMinutes(nanoseconds int64) float64 {
 func (b *benchmark) newDefaultSetup(index int) waveSetup {
 	return waveSetup{
 		index: index, flags: []string{fmt.Sprint("--health-period=", b.scaleTime(defaultHealthPeriod))},
-		medianTransfer: b.scaleTime(realMedianTransfer), rebootTime: b.scaleTime(realRebootTime),
+		transferPerGibibyte: b.scaleTime(realTransferPerGibibyte), rebootTime: b.scaleTime(realRebootTime),
 	}
 }
 
-func (b *benchmark) runDefaultWave(ctx context.Context) error {
-	fmt.Printf("Wave 4: the default policy with reboots of %s; time runs %g times as fast\n", realRebootTime, b.timeScale)
-	result, err := b.runCompleteWave(ctx, b.newDefaultSetup(3), 0)
-	if err != nil {
-		return err
-	}
+func (b *benchmark) printStages(ctx context.Context, result *waveResult) error {
 	hosts, err := b.cluster.Operator.ListAllWaveHosts(ctx, &apiv1.ListWaveHostsRequest{Id: result.Id})
 	if err != nil {
 		return err
@@ -62,7 +58,7 @@ func (b *benchmark) runDefaultWave(ctx context.Context) error {
 
 func (b *benchmark) runCrashingWaves(ctx context.Context) error {
 	for index, crashDivisor := range []int{1, 10} {
-		fmt.Printf("Wave %d: as wave 4, and one in %d patched hosts crashes %s after its first VM arrives\n", 5+index, crashDivisor, crashDelay)
+		fmt.Printf("Wave %d: the default policy, and one in %d patched hosts crashes %s after its first VM arrives\n", 5+index, crashDivisor, crashDelay)
 		if err := b.runCrashingWave(ctx, b.newDefaultSetup(4+index), crashDivisor); err != nil {
 			return err
 		}

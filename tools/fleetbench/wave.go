@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/platform/stats"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/simhost"
@@ -30,22 +30,22 @@ const (
 	rebootTime        = time.Second
 	healthPeriod      = time.Second
 	// maxPerSource lets the last few hosts of a wave use more of its slots.
-	maxPerSource          = 8
-	maxAnswerMilliseconds = 200
+	maxPerSource = 8
 )
 
 type interval struct{ start, end time.Time }
 
 // transferLog has the simulated pre-copies of the current wave, as the hosts saw them.
 type transferLog struct {
-	// median is zero for instant handoffs.
-	median    time.Duration
+	// A pre-copy's median is that of waveSetup.
+	setup     waveSetup
 	intervals []interval
 }
 
 // drawTransferTime runs under the mutex of the fleet.
-func (b *benchmark) drawTransferTime(random *rand.Rand, _ *apiv1.VmSpec) time.Duration {
-	duration := time.Duration(float64(b.transfers.median) * min(math.Exp(transferSigma*random.NormFloat64()), maxTransferFactor))
+func (b *benchmark) drawTransferTime(random *rand.Rand, spec *apiv1.VmSpec) time.Duration {
+	median := b.transfers.setup.medianTransfer + b.transfers.setup.transferPerGibibyte*time.Duration(spec.MemoryBytes>>30)
+	duration := time.Duration(float64(median) * min(math.Exp(transferSigma*random.NormFloat64()), maxTransferFactor))
 	now := time.Now()
 	b.transfers.intervals = append(b.transfers.intervals, interval{now, now.Add(duration)})
 	return duration
@@ -76,6 +76,10 @@ func (b *benchmark) runCommand(ctx context.Context, arguments ...string) (time.D
 // waveSetup describes a wave over the index-th share of the simulated hosts and one real host.
 type waveSetup struct {
 	index int
+	// hasAllHosts selects every simulated host instead.
+	hasAllHosts bool
+	// transferPerGibibyte is added to medianTransfer for each GiB of a VM's memory.
+	transferPerGibibyte time.Duration
 	// flags are added to those that select the hosts and ask for acknowledgements.
 	flags                      []string
 	medianTransfer, rebootTime time.Duration
@@ -97,20 +101,35 @@ func (b *benchmark) newThroughputSetup(index int, medianTransfer time.Duration, 
 // writeHostList returns all the flags of the wave.
 func (b *benchmark) writeHostList(setup waveSetup) ([]string, error) {
 	names := []string{cluster.FormatNodeName(pki.RoleHost, setup.index%b.realHostCount)}
-	for index := range b.getWaveHostCount() {
-		names = append(names, formatHostName(setup.index*b.getWaveHostCount()+index))
+	firstIndex, hostCount := setup.index*b.getWaveHostCount(), b.getWaveHostCount()
+	if setup.hasAllHosts {
+		firstIndex, hostCount = 0, b.hostCount
+	}
+	for index := range hostCount {
+		names = append(names, formatHostName(firstIndex+index))
 	}
 	path := filepath.Join(b.directory, "hosts.txt")
 	return append([]string{"--hosts", path, "--acknowledge"}, setup.flags...), os.WriteFile(path, []byte(strings.Join(names, "\n")), 0o600)
 }
 
 func (b *benchmark) measurePlan(ctx context.Context) error {
-	flags, err := b.writeHostList(waveSetup{})
+	fmt.Println("Plans")
+	return cmp.Or(b.timePlan(ctx, "wave plan, whole command", waveSetup{}, 10*time.Second), b.timePlan(ctx, "the same for all hosts", waveSetup{hasAllHosts: true}, time.Minute))
+}
+
+func (b *benchmark) timePlan(ctx context.Context, label string, setup waveSetup, maxDuration time.Duration) error {
+	flags, err := b.writeHostList(setup)
 	if err != nil {
 		return err
 	}
+	planCtx, endPlan := context.WithCancel(ctx)
+	statusProbe := &probe{run: func(ctx context.Context) error { return getError(b.getStatus(ctx)) }}
+	var prober errgroup.Group
+	prober.Go(func() error { return b.runProbes(planCtx, []*probe{statusProbe}) })
 	duration, err := b.runCommand(ctx, append([]string{"wave", "plan"}, flags...)...)
-	b.printTarget(duration <= 10*time.Second, "wave plan, whole command", "%.2f s", duration.Seconds())
+	endPlan()
+	err = cmp.Or(err, prober.Wait())
+	b.printTarget(duration <= maxDuration, label, "%.2f s; another call waited up to %.0f ms", duration.Seconds(), slices.Max(append(statusProbe.latencies, 0)))
 	return err
 }
 
@@ -127,7 +146,7 @@ func (b *benchmark) runWave(ctx context.Context, setup waveSetup) (*waveResult, 
 	defer cancel()
 	// A collection of the simulated fleet takes every CPU, and the runtime forces one after two minutes.
 	runtime.GC()
-	b.fleet.Update(func(*simhost.World) { b.transfers = transferLog{median: setup.medianTransfer} })
+	b.fleet.Update(func(*simhost.World) { b.transfers = transferLog{setup: setup} })
 	flags, err := b.writeHostList(setup)
 	if err == nil {
 		_, err = b.runCommand(ctx, append([]string{"wave", "start", "--no-wait"}, flags...)...)
@@ -247,20 +266,7 @@ func (b *benchmark) runInstantWave(ctx context.Context) error {
 func (b *benchmark) runUnevenWave(ctx context.Context) error {
 	fmt.Println("Wave 3: as wave 1, with no faults")
 	probes := b.buildProbes()
-	setup := b.newThroughputSetup(2, b.medianTransfer, func(ctx context.Context) error {
-		for ; ; time.Sleep(5 * pollInterval) {
-			for _, next := range probes {
-				start := time.Now()
-				if err := next.run(ctx); err != nil {
-					return err
-				}
-				milliseconds := stats.ToMilliseconds(time.Since(start))
-				if next.latencies = append(next.latencies, milliseconds); milliseconds > maxAnswerMilliseconds {
-					b.printProgress("%s: %.0f ms from %s", next.label, milliseconds, start.Format(time.StampMilli))
-				}
-			}
-		}
-	})
+	setup := b.newThroughputSetup(2, b.medianTransfer, func(ctx context.Context) error { return b.runProbes(ctx, probes) })
 	result, err := b.runCompleteWave(ctx, setup, 0)
 	if err != nil {
 		return err
@@ -272,37 +278,6 @@ func (b *benchmark) runUnevenWave(ctx context.Context) error {
 	utilization := getUtilization(attempts, b.getConcurrency())
 	b.printTarget(utilization >= 0.9, "slots with an open attempt, until the last start", "%.1f%%", 100*utilization)
 	printFigure("slots with a pre-copy running on a host", "%.1f%%", 100*getUtilization(result.transfers, b.getConcurrency()))
-	for _, next := range probes {
-		latency := stats.NewDistribution(next.latencies)
-		slowCount := len(slices.DeleteFunc(next.latencies, func(milliseconds float64) bool { return milliseconds <= maxAnswerMilliseconds }))
-		b.printTarget(slowCount == 0 || !next.hasTarget, next.label, "p50 %.0f ms, maximum %.0f ms, %d of %d above %d ms", latency.P50, latency.Max, slowCount, latency.Count, maxAnswerMilliseconds)
-	}
+	b.printProbes(probes)
 	return b.printResources(ctx)
-}
-
-// probe is a request that is timed during a wave.
-type probe struct {
-	label     string
-	hasTarget bool
-	run       func(context.Context) error
-	latencies []float64
-}
-
-func (b *benchmark) buildProbes() []*probe {
-	drawVMName := func() string { return formatVMName(rand.N(vmsPerHost * b.hostCount)) }
-	return []*probe{
-		{label: "wave status, whole command", hasTarget: true, run: func(ctx context.Context) error {
-			_, err := b.runCommand(ctx, "wave", "status")
-			return err
-		}},
-		{label: "vm show, whole command", hasTarget: true, run: func(ctx context.Context) error {
-			_, err := b.runCommand(ctx, "vm", "show", drawVMName())
-			return err
-		}},
-		{label: "GetWave on an open connection", run: func(ctx context.Context) error {
-			_, err := b.cluster.Operator.GetWave(ctx, &apiv1.GetWaveRequest{})
-			return err
-		}},
-		{label: "version, a command that calls nothing", run: func(ctx context.Context) error { return exec.CommandContext(ctx, b.binary, "version").Run() }},
-	}
 }

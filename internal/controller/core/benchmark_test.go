@@ -45,7 +45,7 @@ func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
 	f.copysetBytes, f.storeBytes = map[[3]string]uint64{}, map[string]uint64{}
 	add := func(value record.Record) { f.changes = append(f.changes, record.Encode(value)) }
 	random := rand.New(rand.NewPCG(rand.Uint64(), 1))
-	planner, storeCount := diskplan.New(random, nil), hostCount/diskplan.HostsPerStore
+	planner, storeCount := diskplan.New(random), hostCount/diskplan.HostsPerStore
 	for index := range storeCount {
 		name, position := fmt.Sprint(prefix, "store-", index), &nodepb.StorePosition{Incarnation: random.Uint64()}
 		stored := planner.AddStore(name, fmt.Sprintf("10.1.%d.%d:7410", index/250, index%250), prefix+diskplan.FormatRack(index, storeCount), position.Incarnation)
@@ -61,6 +61,7 @@ func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
 			for diskIndex := range diskplan.DisksPerVM {
 				disk, err := planner.AddDisk(fmt.Sprint(spec.Name, "-", diskIndex), diskplan.DrawDiskBytes(random))
 				require.NoError(b, err)
+				require.NoError(b, planner.RecordStop(disk, host, 1))
 				for segmentIndex, segment := range disk.Segments {
 					f.addSegment(segmentName{disk.Id, uint32(segmentIndex)}, segment, disk.SizeBytes/uint64(len(disk.Segments)))
 				}

@@ -2,6 +2,7 @@
 package diskplan
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"math"
@@ -46,6 +47,7 @@ type environment struct {
 func (e environment) GetTime() time.Time                   { return e.now }
 func (environment) Schedule(time.Time, func())             {}
 func (environment) Send(uint64, *nodepb.StoreCommand)      {}
+func (environment) Write([]record.Change)                  {}
 func (environment) EndWrite()                              {}
 func (environment) IsFeatureEnabled(feature.Feature) bool  { return true }
 func (environment) NotifyDisk(uint64, bool)                {}
@@ -63,14 +65,15 @@ func (environment) IsStoreDown(string) bool                { return false }
 // Planner has the store nodes of one cell, and the disks that it has placed on them.
 type Planner struct {
 	manager *segments.Manager
+	writes  *writes.Group
 	random  *rand.Rand
 }
 
-// New returns a Planner without store nodes. Only SignConfigurations needs signer.
-func New(random *rand.Rand, signer vdisk.Signer) *Planner {
+// New returns a Planner without store nodes.
+func New(random *rand.Rand) *Planner {
 	env := environment{now: time.Now()}
-	config := segments.Config{Environment: env, Writes: writes.NewGroup(env), Random: random, Signer: signer, Logger: slog.New(slog.DiscardHandler)}
-	return &Planner{manager: segments.New(config, nil), random: random}
+	config := segments.Config{Environment: env, Writes: writes.NewGroup(env), Random: random, Logger: slog.New(slog.DiscardHandler)}
+	return &Planner{manager: segments.New(config, nil), writes: config.Writes, random: random}
 }
 
 // AddStore returns the record of an empty store node.
@@ -90,7 +93,24 @@ func (p *Planner) AddDisk(name string, sizeBytes uint64) (*segments.Disk, error)
 	return p.manager.LoadDisk(disk), nil
 }
 
-// SignConfigurations returns a token for each segment of a result of AddDisk.
-func (p *Planner) SignConfigurations(disk *segments.Disk) [][]byte {
-	return p.manager.SignConfigurations(disk, 0)
+// RecordStop gives a result of AddDisk what the stop of its first holder leaves in its record.
+func (p *Planner) RecordStop(disk *segments.Disk, hostName string, bootID uint64) error {
+	const stateFormatVersion, sealWordCount = 2, 4
+	words := []uint64{stateFormatVersion, disk.Id, uint64(vdisk.NewEpoch(1, 1)), 1}
+	for _, segment := range disk.Segments {
+		words = append(words, make([]uint64, sealWordCount)...)
+		for _, member := range segment.Members {
+			words = append(words, member.Incarnation, p.random.Uint64(), 1+p.random.Uint64N(1<<40))
+		}
+	}
+	for range vdisk.ReplicaCount * len(disk.Segments) {
+		words = append(words, p.random.Uint64()) // The tag of a position.
+	}
+	state, err := binary.Append(nil, binary.LittleEndian, words)
+	if err != nil {
+		return err
+	}
+	defer p.writes.Flush()
+	disk.EndedGrants = []*nodepb.EndedGrants{{Host: hostName, BootId: bootID, LastNumber: 1}}
+	return p.manager.MergeStoreState(disk, state, 1)
 }

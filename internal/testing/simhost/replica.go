@@ -2,14 +2,36 @@ package simhost
 
 import (
 	"slices"
+	"time"
 
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
+// signedConfig is immutable, so that the replicas of a large fleet can share it.
+type signedConfig struct {
+	vdisk.SegmentConfig
+	// token is nil for a configuration of FoundSegment.
+	token []byte
+}
+
+// getConfig returns the zero value for a nil c.
+func (c *signedConfig) getConfig() vdisk.SegmentConfig {
+	if c == nil {
+		return vdisk.SegmentConfig{}
+	}
+	return c.SegmentConfig
+}
+
+func (w *World) getToken(c *signedConfig) []byte {
+	if c.token == nil {
+		return vdisk.SignToken(w.config.Signer, c.SegmentConfig)
+	}
+	return c.token
+}
+
 type simulatedReplica struct {
-	config vdisk.SegmentConfig
-	token  []byte
+	config *signedConfig
 	// hasData is set for a founding member, and once a later one has copied.
 	hasData bool
 
@@ -33,8 +55,9 @@ func (s *Store) getJoinedVersion(config vdisk.SegmentConfig) uint32 {
 
 func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 	r := s.image.replicas[key]
+	config := r.config.getConfig()
 	var unreachableMembers, membersWithoutHost uint32
-	for index, member := range r.config.ListMembers() {
+	for index, member := range config.ListMembers() {
 		if slices.Contains(s.UnreachableStores, member.Node) {
 			unreachableMembers |= 1 << index
 		}
@@ -43,8 +66,8 @@ func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 		}
 	}
 	return &nodepb.SegmentReport{
-		DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: r.config.Version, LiveBytes: s.ReplicaBytes,
-		IsVoting: r.hasData && slices.ContainsFunc(r.config.Members[:], s.isMember), IsCopied: r.hasData && s.isMember(r.config.Learner),
+		DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: config.Version, LiveBytes: s.ReplicaBytes,
+		IsVoting: r.hasData && slices.ContainsFunc(config.Members[:], s.isMember), IsCopied: r.hasData && s.isMember(config.Learner),
 		PromisedBallot: r.promisedBallot, AcceptedBallot: r.acceptedBallot, AcceptedSuccessor: r.acceptedSuccessor,
 		DamagedBlockCount: s.DamagedBlockCount, UnreachableMembers: unreachableMembers, MembersWithoutHost: membersWithoutHost,
 	}
@@ -65,12 +88,12 @@ func (s *Store) searchFormerReplicas(sets []*nodepb.FormerReplicaSet) (reports [
 	return reports
 }
 
-// FoundSegment gives each member of a first configuration its replica, without the cost of a command.
-func (w *World) FoundSegment(config vdisk.SegmentConfig, token []byte) {
-	key := segmentKey{config.Disk, config.Index}
-	w.checkConfiguration(key, config)
+// FoundSegment gives each member of a first configuration its replica, without the cost of a command. It needs Config.Signer.
+func (w *World) FoundSegment(config vdisk.SegmentConfig) {
+	key, signed := segmentKey{config.Disk, config.Index}, &signedConfig{SegmentConfig: config}
+	w.checkConfiguration(key, signed)
 	for _, member := range config.Members {
-		w.stores[member.Node].image.replicas[key] = simulatedReplica{config: config, token: token, hasData: true}
+		w.stores[member.Node].image.replicas[key] = simulatedReplica{config: signed, hasData: true}
 	}
 }
 
@@ -80,8 +103,8 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 		s.world.addViolation("%s received an invalid configuration: %v", s.Name, err)
 		return nil
 	}
-	key := segmentKey{config.Disk, config.Index}
-	s.world.checkConfiguration(key, config)
+	key, signed := segmentKey{config.Disk, config.Index}, &signedConfig{config, token}
+	s.world.checkConfiguration(key, signed)
 	if s.image.deletedDisks[config.Disk] {
 		return &nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, IsDiskDeleted: true}
 	}
@@ -89,9 +112,9 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 	joinedVersion := s.getJoinedVersion(config)
 	isNamed := slices.ContainsFunc(append(config.Members[:], config.Learner), func(member vdisk.Member) bool { return member.Node == s.Name })
 	switch {
-	case config.Version < previous.config.Version:
+	case config.Version < previous.config.getConfig().Version:
 		report := s.buildReport(key)
-		report.Configuration = previous.token
+		report.Configuration = s.world.getToken(previous.config)
 		return report
 	case !isNamed:
 		if exists && s.world.countCompleteVoters(key, config, -1) < vdisk.Quorum {
@@ -99,9 +122,9 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 		}
 		delete(s.image.replicas, key)
 		return nil
-	case config.Version > previous.config.Version:
-		hasData := joinedVersion == 1 || previous.hasData && s.getJoinedVersion(previous.config) == joinedVersion
-		s.image.replicas[key] = simulatedReplica{config: config, token: token, hasData: hasData}
+	case config.Version > previous.config.getConfig().Version:
+		hasData := joinedVersion == 1 || previous.hasData && s.getJoinedVersion(previous.config.getConfig()) == joinedVersion
+		s.image.replicas[key] = simulatedReplica{config: signed, hasData: hasData}
 		s.scheduleRebuild(key)
 	}
 	return s.buildReport(key)
@@ -112,8 +135,13 @@ func (s *Store) scheduleRebuild(key segmentKey) {
 	if started.hasData {
 		return
 	}
-	s.world.Schedule(s.world.config.RebuildTime, func() {
-		if current := s.image.replicas[key]; s.isUp && current.config == started.config && !current.hasData {
+	delay := s.world.config.RebuildTime
+	if rate := s.world.config.RebuildBytesPerSecond; rate > 0 {
+		delay += max(s.rebuildEndTime.Sub(s.world.now), 0) + time.Duration(float64(s.ReplicaBytes)/rate*float64(time.Second))
+		s.rebuildEndTime = s.world.now.Add(delay)
+	}
+	s.world.Schedule(delay, func() {
+		if current := s.image.replicas[key]; s.isUp && current.config.getConfig() == started.config.getConfig() && !current.hasData {
 			current.hasData = true
 			s.image.replicas[key] = current
 			s.SendHeartbeat(s.buildReport(key))
@@ -152,7 +180,7 @@ func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*n
 		key := segmentKey{vdisk.ID(request.DiskId), index}
 		if r, exists := s.image.replicas[key]; exists {
 			report := s.buildReport(key)
-			report.Configuration, report.Description = r.token, &nodepb.SegmentDescription{
+			report.Configuration, report.Description = s.world.getToken(r.config), &nodepb.SegmentDescription{
 				RequestId: request.RequestId, WasComplete: r.hasData, JoinedVersion: r.config.Version,
 				WatermarkEpoch: uint64(s.Watermark.Epoch), WatermarkSequence: s.Watermark.Sequence,
 				HighestGrantNumber: disk.getHighestGrantNumber(), Fence: uint64(max(disk.fence, vdisk.NewEpoch(r.config.RecoveryGrant, 0))), Grants: grants,
@@ -166,7 +194,7 @@ func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*n
 func (w *World) hasData(key segmentKey, member vdisk.Member) bool {
 	s := w.stores[member.Node]
 	r := s.image.replicas[key]
-	return s.isMember(member) && r.hasData && s.getJoinedVersion(r.config) == member.JoinedVersion
+	return s.isMember(member) && r.hasData && s.getJoinedVersion(r.config.getConfig()) == member.JoinedVersion
 }
 
 // countCompleteVoters counts the voters of config, other than skippedSlot, that have their data.
@@ -180,15 +208,15 @@ func (w *World) countCompleteVoters(key segmentKey, config vdisk.SegmentConfig, 
 }
 
 // checkConfiguration checks a new version against the one before it.
-func (w *World) checkConfiguration(key segmentKey, config vdisk.SegmentConfig) {
-	previous := w.segments[key]
+func (w *World) checkConfiguration(key segmentKey, signed *signedConfig) {
+	config, previous := signed.SegmentConfig, w.segments[key].getConfig()
 	if config.Version == previous.Version && config != previous {
 		w.addViolation("segment %v has two configurations with version %d", key, config.Version)
 	}
 	if config.Version <= previous.Version {
 		return
 	}
-	w.segments[key] = config
+	w.segments[key] = signed
 	for slot, member := range config.Members {
 		if member.JoinedVersion == previous.Members[slot].JoinedVersion {
 			continue

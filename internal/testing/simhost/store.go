@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,12 +47,13 @@ type Store struct {
 	// Refusal is the reason of the last RefuseStore.
 	Refusal string
 
-	world      *World
-	startCount uint64
-	isUp       bool
-	image      StoreImage
-	recovered  *nodepb.StorePosition
-	link       *Link[nodepb.StoreMessage]
+	world          *World
+	startCount     uint64
+	isUp           bool
+	image          StoreImage
+	recovered      *nodepb.StorePosition
+	link           *Link[nodepb.StoreMessage]
+	rebuildEndTime time.Time
 }
 
 // AddStore returns a new store node that runs and is not connected.

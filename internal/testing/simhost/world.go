@@ -23,12 +23,16 @@ import (
 type Config struct {
 	Seed     uint64
 	Verifier vdisk.Verifier
+	// Signer is the controllers'. Only FoundSegment needs it.
+	Signer vdisk.Signer
 	// LinkLatency is the delay of a message between two hosts.
 	LinkLatency time.Duration
 	// StorageLatency is the time to register a grant, and to hold a disk.
 	StorageLatency time.Duration
 	// RebuildTime is how long a new member of a segment takes to vote.
 	RebuildTime time.Duration
+	// RebuildBytesPerSecond, unless it is zero, adds the time in which a node copies its new replicas one after the other.
+	RebuildBytesPerSecond float64
 	// GetTransferTime returns the duration of one pre-copy. Nil is zero.
 	GetTransferTime func(random *rand.Rand, spec *apiv1.VmSpec) time.Duration
 }
@@ -53,7 +57,7 @@ type World struct {
 	stores map[string]*Store
 	disks  map[uint64]*diskState
 	// segments has the latest configuration that any store has received.
-	segments map[segmentKey]vdisk.SegmentConfig
+	segments map[segmentKey]*signedConfig
 	// runningCopies is keyed by VM id.
 	runningCopies map[uint64][]*simulatedCopy
 	// hostsByVM has every host that has ever heard of a VM.
@@ -104,7 +108,7 @@ func NewWorld(config Config, now time.Time) *World {
 		Random: rand.New(rand.NewPCG(config.Seed, 0)), config: config, now: now,
 		events: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}),
 		hosts:  map[string]*Host{}, stores: map[string]*Store{}, disks: map[uint64]*diskState{},
-		segments: map[segmentKey]vdisk.SegmentConfig{}, machines: map[uint64]*apiv1.QemuMachine{}, runningCopies: map[uint64][]*simulatedCopy{}, hostsByVM: map[uint64][]*Host{},
+		segments: map[segmentKey]*signedConfig{}, machines: map[uint64]*apiv1.QemuMachine{}, runningCopies: map[uint64][]*simulatedCopy{}, hostsByVM: map[uint64][]*Host{},
 	}
 }
 

@@ -9,8 +9,13 @@ import (
 )
 
 func (m *Manager) signConfiguration(id segmentID) []byte {
-	g, config := id.getGroup(), newConfig(id.disk.Disk)
-	config.Index, config.Version = id.index, g.Version
+	return vdisk.SignToken(m.config.Signer, id.disk.BuildConfiguration(int(id.index)))
+}
+
+// BuildConfiguration returns what the token of one segment says.
+func (d *Disk) BuildConfiguration(index int) vdisk.SegmentConfig {
+	g, config := d.groups[index], newConfig(d.Disk)
+	config.Index, config.Version = uint32(index), g.Version
 	config.Learner, config.LearnerSlot = g.Learner.Convert(), uint8(g.LearnerSlot)
 	config.SeedSlots, config.RecoveryGrant = uint8(g.SeedSlots), g.RecoveryGrantNumber
 	for slot, member := range g.Members {
@@ -19,7 +24,7 @@ func (m *Manager) signConfiguration(id segmentID) []byte {
 	if g.IsRetiredSource {
 		config.Retired, config.RetiredVersion = g.Retired.Convert(), g.RetiredVersion
 	}
-	return vdisk.SignToken(m.config.Signer, config)
+	return config
 }
 
 // SignConfigurations returns the tokens of the segments of d that have at least minVersion, in order.
