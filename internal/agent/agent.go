@@ -10,11 +10,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"drainless/internal/agent/migration"
 	"drainless/internal/agent/network"
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
+	"drainless/internal/platform/processors"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/platform/version"
 	"drainless/internal/rpc/feature"
@@ -24,6 +27,9 @@ import (
 	"drainless/internal/virtio/blk"
 	"drainless/internal/vmm"
 )
+
+// startupReservationTime is how long an agent keeps all Go processors after it has begun to adopt its guests.
+const startupReservationTime = time.Second
 
 type agent struct {
 	config        Config
@@ -42,6 +48,9 @@ type agent struct {
 	descriptors   descriptorBudget
 	floors        *floorTable
 	qemuSupport   qemuSupportReporter
+	succession    succession
+	// isConnected is true while a controller answers.
+	isConnected atomic.Bool
 	// orphans maps the path of each copy that no record names to its VM id, until it is destroyed.
 	orphans sync.Map
 	// heldCopies maps a VM id to its *heldCopy.
@@ -66,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	runtime, err := openRuntimeDirectory(config.RuntimeDirectory, config.Credentials.Identity().Name)
+	runtime, err := openRuntimeDirectory(config.RuntimeDirectory, config.Credentials.Identity().Name, config.predecessor != nil)
 	if err != nil {
 		return err
 	}
@@ -83,21 +92,12 @@ func Run(ctx context.Context, config Config) error {
 		memoryBytes: memoryBytes,
 		logger:      config.Logger,
 		runtime:     runtime,
-		storePool: pool.New(pool.Config{
-			Transport: config.Transport,
-			Verifier:  config.Credentials.GrantVerifier(),
-			Logger:    config.Logger,
-		}),
-		vms: map[uint64]*vm{},
+		vms:         map[uint64]*vm{},
 	}
-	a.loadReleaseMark()
-	if a.heartbeat, err = openHeartbeat(runtime.path); err != nil {
-		return err
-	}
-	go a.heartbeat.run(ctx)
+	a.storePool = pool.New(pool.Config{Transport: config.Transport, Verifier: a.succession.wrapVerifier(config.Credentials.GrantVerifier()), Logger: config.Logger})
 	a.bufferBudget = blk.NewBudget(blk.DefaultBudgetBytes)
 	a.network = a.newNetworkDriver(newDriver(config))
-	a.driver = a.network
+	a.driver = successorDriver{Driver: a.network, succession: &a.succession}
 	a.endpoint = migration.NewEndpoint(migration.Config{
 		Host: a.machineConfig.Host, AdvertiseAddress: config.AdvertiseAddress, Transport: config.Transport,
 		Pauses: &a.priority, Logger: a.logger, OnPhase: config.OnPhase, GetVM: a.getVM, VerifyAssignment: a.verifyAssignment,
@@ -113,8 +113,8 @@ func Run(ctx context.Context, config Config) error {
 			a.logger.Info("pauses run at normal priority, so they are longer on a busy host", "error", err)
 		}
 	}
-	if err := a.restoreVMs(); err != nil {
-		return fmt.Errorf("adopt the VMs in %s: %w", runtime.path, err)
+	if err := a.adoptGuests(ctx); err != nil {
+		return err
 	}
 	a.logger.Info("host agent started", "boot_id", formatID(runtime.bootID), "address", config.AdvertiseAddress)
 	go a.endpoint.Serve(listener)
@@ -127,6 +127,30 @@ func Run(ctx context.Context, config Config) error {
 		"Carried requests that a forwarded outcome has completed on this host, after a handoff or a rollback.", a.storePool.GetForwardedCount))
 	linkConfig := nodelink.Config{Transport: config.Transport, Addresses: config.ControllerAddresses, Logger: a.logger, Telemetry: config.Telemetry}
 	return nodelink.Run(ctx, linkConfig, nodelink.OpenHost, a.serveController)
+}
+
+// adoptGuests returns once no earlier agent runs.
+func (a *agent) adoptGuests(ctx context.Context) (err error) {
+	releaseProcessors := processors.Reserve()
+	defer func() { time.AfterFunc(startupReservationTime, releaseProcessors) }()
+	if predecessor := a.config.predecessor; predecessor != nil {
+		if err := a.takeOver(ctx, predecessor); err != nil {
+			return err
+		}
+	}
+	a.loadReleaseMark()
+	if a.heartbeat, err = openHeartbeat(a.runtime.path); err != nil {
+		return err
+	}
+	go a.heartbeat.run(ctx)
+	if err := a.restoreVMs(); err != nil {
+		return fmt.Errorf("adopt the VMs in %s: %w", a.runtime.path, err)
+	}
+	a.succession.waitForPredecessor()
+	if a.serveSuccessors(ctx); a.config.reportServing != nil {
+		a.config.reportServing()
+	}
+	return nil
 }
 
 func (a *agent) getVM(vmID uint64) migration.VM { return vmHandle{agent: a, id: vmID} }

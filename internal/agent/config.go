@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"drainless/internal/agent/migration"
 	"drainless/internal/agent/network"
+	"drainless/internal/agent/replacement"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/settings"
 	"drainless/internal/platform/telemetry"
@@ -37,24 +39,29 @@ type Config struct {
 	// Telemetry may be nil.
 	Telemetry *telemetry.Endpoint
 	// OnPhase is called at each phase of an attempt, which waits for it to return. It may be nil.
-	OnPhase func(PhaseEvent)
+	OnPhase           func(PhaseEvent)
+	OnReplacementStep replacement.StepHook
+	// predecessor and reportServing are nil without IsReplacement.
+	predecessor   *replacement.Predecessor
+	reportServing func()
 
-	ListenAddress       string
-	AdvertiseAddress    string
-	ControllerAddresses []string
-	RuntimeDirectory    string
-	GuestBinary         string
-	HistoryDirectory    string
-	QEMU                qemu.Config
-	Sandbox             sandbox.Policy
-	MaxPause            time.Duration
-	IsRealtimePause     bool
-	Memory              string
-	CPUCount            uint32
-	FailureDomain       string
-	MachineID           origin.MachineID
-	Labels              map[string]string
-	Networks            map[string]string
+	IsReplacement, IsDetached bool
+	ListenAddress             string
+	AdvertiseAddress          string
+	ControllerAddresses       []string
+	RuntimeDirectory          string
+	GuestBinary               string
+	HistoryDirectory          string
+	QEMU                      qemu.Config
+	Sandbox                   sandbox.Policy
+	MaxPause                  time.Duration
+	IsRealtimePause           bool
+	Memory                    string
+	CPUCount                  uint32
+	FailureDomain             string
+	MachineID                 origin.MachineID
+	Labels                    map[string]string
+	Networks                  map[string]string
 }
 
 // BindFlags declares the agent's flags and their defaults.
@@ -80,6 +87,9 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	c.MachineID.BindFlag(flags)
 	flags.StringToStringVar(&c.Labels, "label", nil, "label as key=value; repeatable")
 	flags.StringToStringVar(&c.Networks, "network", nil, "network for NICs, as NAME=bridge:INTERFACE or NAME=program:PATH; repeatable")
+	flags.BoolVar(&c.IsReplacement, "replace", false, "take the guests over from the agent that runs on --runtime-directory, without stalling their disks")
+	flags.BoolVar(&c.IsDetached, "detach", false, "with --replace, start the new agent in the background, and exit once it serves")
+	settings.RestrictToCommandLine(flags, "replace", "detach")
 }
 
 // Validate returns the error that Run would return for an invalid setting.
@@ -94,6 +104,9 @@ func (c Config) Validate() error {
 // applyDefaults fills the settings whose defaults depend on the machine, and
 // checks the rest.
 func (c *Config) applyDefaults() error {
+	if c.IsDetached && !c.IsReplacement {
+		return errors.New("--detach needs --replace")
+	}
 	if c.MaxPause <= 0 {
 		return fmt.Errorf("--max-pause is %s, expected a positive duration", c.MaxPause)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"drainless/internal/agent/volume"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/virtio/vhostuser"
 )
 
 const assignmentFileName = "assignment"
@@ -23,7 +24,9 @@ type instanceDirectory struct {
 
 func (a *agent) newDirectory(vmID uint64, grantNumber uint32, logger *slog.Logger) *instanceDirectory {
 	path := a.runtime.getCopyPath(vmID, grantNumber)
-	return &instanceDirectory{Directory: volume.NewDirectory(path, a.storePool, logger), path: path, descriptors: &a.descriptors}
+	disks := volume.NewDirectory(path, a.storePool, logger)
+	disks.TakeConnection = func(slot int) *vhostuser.InheritedConnection { return a.succession.takeConnection(path, slot) }
+	return &instanceDirectory{Directory: disks, path: path, descriptors: &a.descriptors}
 }
 
 func (d *instanceDirectory) GetPath() string { return d.path }

@@ -23,6 +23,7 @@ import (
 //	records/VM.end         the final state of an ended copy, until the controller has it
 //	pid-namespace-N        empty; N is that of the agent which has started the copies
 //	heartbeat              the monotonic time at which an agent last ran
+//	replacement.sock       the socket at which a new agent asks to replace the running one
 //	floors                 the floorTable of VMs without a record
 //	release-mark           the nodepb.ReleaseMark, if this boot has had one
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
@@ -44,7 +45,8 @@ type runtimeDirectory struct {
 	pidNamespace uint64
 }
 
-func openRuntimeDirectory(path, hostName string) (*runtimeDirectory, error) {
+// openRuntimeDirectory leaves the lock to inheritLock if isInUse.
+func openRuntimeDirectory(path, hostName string, isInUse bool) (*runtimeDirectory, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
@@ -57,14 +59,14 @@ func openRuntimeDirectory(path, hostName string) (*runtimeDirectory, error) {
 		return nil, err
 	}
 	r := &runtimeDirectory{path: path, lock: lock}
-	if err := r.initialize(hostName); err != nil {
+	if err := r.initialize(hostName, isInUse); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("--runtime-directory %s: %w", path, err)
 	}
 	return r, nil
 }
 
-func (r *runtimeDirectory) initialize(hostName string) error {
+func (r *runtimeDirectory) initialize(hostName string, isInUse bool) error {
 	var fileSystem unix.Statfs_t
 	if err := unix.Fstatfs(int(r.lock.Fd()), &fileSystem); err != nil {
 		return err
@@ -79,8 +81,10 @@ func (r *runtimeDirectory) initialize(hostName string) error {
 	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
 		return fmt.Errorf("it belongs to user %d, not to user %d", owner, os.Geteuid())
 	}
-	if err := unix.Flock(int(r.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another agent is using it: %w", err)
+	if !isInUse {
+		if err := unix.Flock(int(r.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+			return fmt.Errorf("another agent is using it: %w", err)
+		}
 	}
 	if err := filelock.RestrictDirectory(r.lock); err != nil {
 		return err
@@ -97,6 +101,12 @@ func (r *runtimeDirectory) initialize(hostName string) error {
 		return err
 	}
 	return r.loadBootID()
+}
+
+// inheritLock takes a descriptor that has the lock. The two conversions make /proc/locks name this process.
+func (r *runtimeDirectory) inheritLock(lock *os.File) error {
+	r.lock, lock = lock, r.lock
+	return errors.Join(lock.Close(), unix.Flock(int(r.lock.Fd()), unix.LOCK_SH), unix.Flock(int(r.lock.Fd()), unix.LOCK_EX))
 }
 
 func (r *runtimeDirectory) getRecordPath(vmID uint64) string {

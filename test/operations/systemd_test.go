@@ -81,6 +81,9 @@ func TestSystemdUnits(t *testing.T) {
 		"systemctl stop drainless-host; systemctl start drainless-host",
 		"systemctl kill --kill-who main --signal KILL drainless-host",
 		"systemctl kill --kill-who main --signal ABRT drainless-host",
+		"systemctl reload drainless-host",
+		"systemctl reload drainless-host; systemctl kill --kill-who main --signal KILL drainless-host",
+		"systemctl reload drainless-host",
 		"dpkg --install drainless*.deb",
 	} {
 		oldAgent, oldGuest := getProcessIDs()
@@ -95,12 +98,23 @@ func TestSystemdUnits(t *testing.T) {
 		require.Equal(t, oldGuest, guest, script)
 	}
 
+	require.Equal(t, "4\n", d.runScript(formatRootScript(1, "journalctl --unit drainless-host | grep --count 'took over.*disk_count=1 '")))
+	oldAgent, _ := getProcessIDs()
+	d.runScript(formatRootScript(1, `sed -i 's/^host:$/&\n  max-pause: -1s/' /etc/drainless/drainless.yaml
+if systemctl reload drainless-host; then exit 1; fi
+dpkg --force-confold --install drainless*.deb 2>&1 | grep 'the previous agent still serves'
+cat drainless.yaml > /etc/drainless/drainless.yaml`))
+	agent, _ := getProcessIDs()
+	require.Equal(t, oldAgent, agent, "bad settings leave the agent serving")
+	d.requireGuestProgress()
+
 	d.requirePackagedConfinement(getProcessIDs)
 
 	d.runScript("drainless controller backup controllers.backup; drainless disk create newer; for machine in machine-*; do cp controllers.backup $machine; done")
 	stopController, restoreBackup, _ := strings.Cut(listRootScripts(t, "docs/operations.md", 1)[0], "\n")
 	d.runOnAllMachines(stopController)
 	d.runOnAllMachines(restoreBackup)
+	d.waitForOutput("drainless cluster reconcile | sed -n 's/^To confirm: //p' | sh", "Confirmed")
 	d.waitForNodes()
 	require.NotContains(t, d.runScript("drainless disk list"), "newer")
 	d.runScript("drainless vm migrate database --to host-3 --max-pause 1m")

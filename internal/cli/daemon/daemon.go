@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"drainless/internal/cli"
+	"drainless/internal/platform/listeners"
 	"drainless/internal/platform/logqueue"
 	"drainless/internal/platform/realtime"
 	"drainless/internal/platform/settings"
@@ -46,7 +47,7 @@ type RunFunc func(ctx context.Context) error
 // WithListener returns a RunFunc that also serves address, the value of the flag with flagName, while run runs.
 func (run RunFunc) WithListener(flagName, address string, serve func(context.Context, net.Listener) error) RunFunc {
 	return func(ctx context.Context) error {
-		listener, err := net.Listen("tcp", address)
+		listener, err := listeners.Listen(address)
 		if err != nil {
 			return fmt.Errorf("--%s: %w", flagName, err)
 		}
@@ -67,6 +68,8 @@ type Role struct {
 	BindFlags func(*pflag.FlagSet)
 	// Prepare starts nothing. Its error is an invalid setting.
 	Prepare func(Dependencies) (RunFunc, error)
+	// WrapRun, if not nil, returns what runs in place of the daemon with all its listeners.
+	WrapRun func(RunFunc) RunFunc
 	// HasTestHooks states that Prepare implements TestFlags. Otherwise any of them executes the test build.
 	HasTestHooks bool
 }
@@ -128,6 +131,9 @@ func (role Role) NewCommand() *cobra.Command {
 			})
 		}
 
+		if role.WrapRun != nil {
+			run = role.WrapRun(run)
+		}
 		if err := realtime.RaiseWeight(niceValues[role.Name]); err != nil {
 			logger.Info("the daemon has a normal CPU weight, so it is slower on a busy machine", "error", err)
 		}

@@ -47,7 +47,9 @@ type Node struct {
 
 	mutex sync.Mutex
 	// process is nil while the node is down.
-	process         *process
+	process *process
+	// successor is nil except during a Replace.
+	successor       *process
 	program         Program
 	shouldRun       bool
 	isSuspended     bool
@@ -133,20 +135,29 @@ func (n *Node) spawn() error {
 	if err := os.MkdirAll(cmp.Or(n.DataDirectory, n.RuntimeDirectory), 0o700); err != nil {
 		return err
 	}
-	logFile, err := os.OpenFile(n.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
+	var err error
+	if n.process, err = n.startDaemon(); err != nil {
 		return err
-	}
-	defer logFile.Close()
-	command := exec.Command(n.program.Binary, n.buildArguments(n.faults)...)
-	command.Env = append(n.cluster.buildEnvironment(n.Role), n.program.Environment...)
-	command.Stdout, command.Stderr = n.cluster.watchdog.livenessPipe, logFile
-	if n.process, err = startProcess(command, n.cluster.getCPUSet(n.Role)); err != nil {
-		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	n.isSuspended = false
 	go n.supervise(n.process)
 	return nil
+}
+
+func (n *Node) startDaemon(extraFlags ...string) (*process, error) {
+	logFile, err := os.OpenFile(n.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	command := exec.Command(n.program.Binary, append(n.buildArguments(n.faults), extraFlags...)...)
+	command.Env = append(n.cluster.buildEnvironment(n.Role), n.program.Environment...)
+	command.Stdout, command.Stderr = n.cluster.watchdog.livenessPipe, logFile
+	started, err := startProcess(command, n.cluster.getCPUSet(n.Role))
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	return started, nil
 }
 
 // supervise records the exit of current and, after a crash, restarts the node.
@@ -156,8 +167,7 @@ func (n *Node) supervise(current *process) {
 	n.mutex.Lock()
 	n.exitedCPUTime = n.exitedCPUTime.add(readCPUTime(current.command.Process.Pid)).add(current.lastLauncherCPUTime)
 	waitErr = errors.Join(waitErr, current.command.Wait())
-	n.process = nil
-	hasCrashed := n.shouldRun
+	hasCrashed := n.removeProcess(current) && n.shouldRun
 	if time.Since(startTime) > stableRunTime || !hasCrashed {
 		n.rapidCrashCount = 0
 	}
@@ -253,6 +263,10 @@ func (n *Node) terminate(gracePeriod time.Duration) {
 		return
 	}
 	current.lastLauncherCPUTime = readLauncherCPUTime(current.command.Process.Pid)
+	if successor := n.successor; successor != nil {
+		_ = successor.command.Process.Kill() // It fails only if the process has exited.
+		defer func() { <-successor.ctx.Done() }()
+	}
 	n.mutex.Unlock()
 	// Signalling a child fails only if it has already exited.
 	if gracePeriod > 0 {

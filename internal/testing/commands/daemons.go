@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"drainless/internal/agent"
+	"drainless/internal/agent/replacement"
 	"drainless/internal/cli/daemon"
 	"drainless/internal/cli/daemon/controllerrole"
 	"drainless/internal/cli/daemon/hostrole"
@@ -58,6 +59,7 @@ func newControllerCommand() *cobra.Command {
 func newHostCommand() *cobra.Command {
 	var config agent.Config
 	return addFaultInjector(hostrole.New(&config), func(injector *fault.Injector, _ daemon.TestFlags) {
+		config.OnReplacementStep = func(step replacement.Step) { fault.ReachReplacementStep(config.RuntimeDirectory, string(step)) }
 		config.OnPhase = func(event agent.PhaseEvent) {
 			injector.ReachPhase(fault.PhaseEvent{
 				Phase: fault.Phase(event.Phase), VMName: event.VMName, AttemptID: event.AttemptID, Source: event.Source, Destination: event.Destination,

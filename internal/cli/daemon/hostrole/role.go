@@ -20,5 +20,8 @@ func New(config *agent.Config) daemon.Role {
 			return agent.Run(ctx, *config)
 		}, config.Validate()
 	}
-	return daemon.Role{Name: pki.RoleHost, BindFlags: config.BindFlags, Prepare: prepare}
+	wrapRun := func(run daemon.RunFunc) daemon.RunFunc {
+		return func(ctx context.Context) error { return config.RunWithPredecessor(ctx, run) }
+	}
+	return daemon.Role{Name: pki.RoleHost, BindFlags: config.BindFlags, Prepare: prepare, WrapRun: wrapRun}
 }

@@ -1,0 +1,227 @@
+package host
+
+import (
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/agent/replacement"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/fault"
+)
+
+var replacementSteps = []replacement.Step{
+	replacement.StepOffered, replacement.StepPrepared, replacement.StepSuspended, replacement.StepReceived,
+	replacement.StepAbandoned, replacement.StepPassed, replacement.StepCommitted,
+}
+
+// replacementFixture replaces the agents of a LoadedFixture.
+type replacementFixture struct {
+	*clustertest.LoadedFixture
+	// actions maps a replacement.Step to the function that runs when an agent next reaches it.
+	actions sync.Map
+}
+
+func startReplacementFixture(t *testing.T) *replacementFixture {
+	c := &replacementFixture{LoadedFixture: clustertest.StartLoaded(t, cluster.Config{})}
+	for _, host := range []string{"host-0", "host-1"} {
+		require.NoError(t, fault.SubscribeReplacementSteps(t.Context(), c.GetNode(host).RuntimeDirectory, func(step string) {
+			if action, exists := c.actions.LoadAndDelete(replacement.Step(step)); exists {
+				action.(func())()
+			}
+		}))
+	}
+	return c
+}
+
+// waitForOneAgent returns once host has one process, which a controller knows and a successor can reach.
+func (c *replacementFixture) waitForOneAgent(host *cluster.Node) {
+	c.WaitUntil("one agent serves", func() bool {
+		if host.GetSuccessorPID() != 0 || host.GetPID() == 0 {
+			return false
+		}
+		socket, err := net.Dial("unixpacket", host.RuntimeDirectory+"/replacement.sock")
+		return err == nil && socket.Close() == nil && c.GetHost(host.Name).IsConnected
+	})
+}
+
+// signalAtStep replaces host's agent, and signals one of the two processes at step.
+func (c *replacementFixture) signalAtStep(host *cluster.Node, step replacement.Step, isSuccessor bool, signal syscall.Signal) error {
+	predecessorPID, signalled := host.GetPID(), make(chan struct{})
+	c.actions.Store(step, func() {
+		defer close(signalled)
+		pid := predecessorPID
+		if isSuccessor {
+			if pid = host.GetSuccessorPID(); pid == 0 {
+				pid = host.GetPID() // The predecessor has exited.
+			}
+		}
+		_ = syscall.Kill(pid, signal) // The predecessor may have exited before the last step.
+	})
+	err := host.Replace(c.Context)
+	c.WaitForSignal("the agent is signalled at "+string(step), signalled)
+	c.waitForOneAgent(host)
+	return err
+}
+
+// finishAndCheck is FinishAndCheck after agents have been killed.
+func (c *replacementFixture) finishAndCheck() {
+	for _, host := range []string{"host-0", "host-1"} {
+		c.GetNode(host).ResetCrashCount()
+	}
+	require.Empty(c.T, c.FinishAndCheck().LostGuests)
+}
+
+func countLogLines(t *testing.T, host *cluster.Node, text string) int {
+	log, err := os.ReadFile(host.LogPath)
+	require.NoError(t, err)
+	return strings.Count(string(log), text)
+}
+
+func TestReplacementKeepsConnectionsAndAppliesSettings(t *testing.T) {
+	t.Parallel()
+	c := startReplacementFixture(t)
+	host := c.GetNode("host-0")
+	for _, rack := range []string{"first", "second", "third"} {
+		previousPID := host.GetPID()
+		require.NoError(t, host.Replace(c.Context, "--label=rack="+rack))
+		require.NotEqual(t, previousPID, host.GetPID())
+		c.WaitUntil("the controller has the label", func() bool { return c.GetHost(host.Name).Labels["rack"] == rack })
+		c.RequireProgress()
+	}
+	require.Equal(t, 3, countLogLines(t, host, "disk_count=1 "))
+	require.Zero(t, countLogLines(t, host, "must reconnect"))
+	c.MigrateAndWait("host-1")
+	c.MigrateAndWait("host-0")
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
+
+func TestBadSettingsLeaveTheAgentServing(t *testing.T) {
+	t.Parallel()
+	c := startReplacementFixture(t)
+	host, other := c.GetNode("host-0"), c.GetNode("host-1")
+	pid := host.GetPID()
+	for flag, expectedError := range map[string]string{
+		"--max-pause=-1s":                               "expected a positive duration",
+		"--listen=" + other.Address:                     "address already in use",
+		"--metrics-listen=" + other.Address:             "address already in use",
+		"--pki-directory=" + other.CredentialsDirectory: `it belongs to host "host-0"`,
+		"--runtime-directory=" + t.TempDir():            "no running agent can be replaced",
+	} {
+		require.ErrorContains(t, host.Replace(c.Context, flag), expectedError)
+		require.Equal(t, pid, host.GetPID())
+	}
+	require.Zero(t, countLogLines(t, host, "passing the guests"))
+	c.MigrateAndWait("host-1")
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
+
+func TestFrozenSuccessorIsKilled(t *testing.T) {
+	t.Parallel()
+	c := startReplacementFixture(t)
+	host := c.GetNode("host-0")
+	pid := host.GetPID()
+	require.Error(t, c.signalAtStep(host, replacement.StepReceived, true, syscall.SIGSTOP))
+	require.Equal(t, pid, host.GetPID())
+	c.RequireProgress()
+	require.NoError(t, host.Replace(c.Context))
+	c.RequireProgress()
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
+
+func TestPredecessorThatFreezesAfterTheCommitIsKilled(t *testing.T) {
+	t.Parallel()
+	c := startReplacementFixture(t)
+	host := c.GetNode("host-0")
+	pid := host.GetPID()
+	_ = c.signalAtStep(host, replacement.StepPassed, false, syscall.SIGSTOP) // Its exit code is that of the kill.
+	require.NotEqual(t, pid, host.GetPID())
+	c.MigrateAndWait("host-1")
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
+
+func TestKillAtEachStepLeavesOneAgent(t *testing.T) {
+	t.Parallel()
+	for name, isSuccessor := range map[string]bool{"predecessor": false, "successor": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startReplacementFixture(t)
+			host := c.GetNode("host-0")
+			for _, step := range replacementSteps {
+				host.ResetCrashCount()
+				_ = c.signalAtStep(host, step, isSuccessor, syscall.SIGKILL) // Either agent may be the one that serves.
+				c.RequireProgress()
+			}
+			c.MigrateAndWait("host-1")
+			c.finishAndCheck()
+		})
+	}
+}
+
+// The attempt is held at a phase until the agent is killed, so the replacement waits out its timeouts.
+func TestKillAtEachStepDuringAMigration(t *testing.T) {
+	t.Parallel()
+	phases := []fault.Phase{fault.PhasePrecopy, fault.PhasePaused, fault.PhaseCommit}
+	for index, step := range replacementSteps {
+		for hostIndex, hostName := range []string{"host-0", "host-1"} {
+			// Nothing is suspended before the third step, so one side of the attempt is enough for each earlier one.
+			if index < 2 && index != hostIndex {
+				continue
+			}
+			t.Run(string(step)+" on "+hostName, func(t *testing.T) {
+				t.Parallel()
+				c := startReplacementFixture(t)
+				for offset, isSuccessor := range []bool{true, false} {
+					if c.GetVM(clustertest.VMName).Host != "host-0" {
+						c.MigrateAndWait("host-0")
+					}
+					c.killDuringMigration(c.GetNode(hostName), phases[(index+offset)%len(phases)], step, isSuccessor)
+				}
+				c.finishAndCheck()
+			})
+		}
+	}
+}
+
+func (c *replacementFixture) killDuringMigration(host *cluster.Node, phase fault.Phase, step replacement.Step, isSuccessor bool) {
+	reached, killed := make(chan struct{}), make(chan struct{})
+	c.OnPhase(phase, func() {
+		close(reached)
+		<-killed
+	})
+	id := c.StartMigration("host-1", time.Minute)
+	c.WaitForSignal("the attempt is held", reached)
+	_ = c.signalAtStep(host, step, isSuccessor, syscall.SIGKILL) // Either agent may be the one that serves.
+	close(killed)
+	c.WaitUntil("the attempt has ended", func() bool {
+		migration, err := c.Operator.GetMigration(c.Context, &apiv1.GetMigrationRequest{Id: id})
+		require.NoError(c.T, err)
+		return migration.EndUnixNs != 0
+	})
+	c.WaitForGuestCount(1)
+	c.RequireProgress()
+}
+
+func TestReplacementWaitsForAnOpenAttempt(t *testing.T) {
+	t.Parallel()
+	c := startReplacementFixture(t)
+	reached, prepared := make(chan struct{}), make(chan struct{})
+	c.actions.Store(replacement.StepPrepared, func() { close(prepared) })
+	c.OnPhase(fault.PhasePrecopy, func() {
+		close(reached)
+		<-prepared
+	})
+	id := c.StartMigration("host-1", time.Minute)
+	c.WaitForSignal("the attempt is held", reached)
+	require.NoError(t, c.GetNode("host-0").Replace(c.Context))
+	c.WaitForMigration(id, apiv1.MigrationState_MIGRATION_STATE_COMPLETED)
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
