@@ -73,6 +73,7 @@ type guest struct {
 	selfPauseTime time.Time
 	exited        chan struct{}
 	exitState     apiv1.GuestState
+	libvirt       libvirtDomain
 }
 
 var zeroPage [pageBytes]byte

@@ -44,6 +44,8 @@ type profile struct {
 	hasAutoRestart, hasRestoreAcrossStop bool
 	// sharesMachines puts the host, the store node and the controller of each index on one machine.
 	hasWaves, sharesMachines, hasExternalEtcd bool
+	// hasLibvirtOrder selects libvirtInstance, and ignoresLease lets libvirt resume a source without the lease.
+	hasLibvirtOrder, ignoresLease bool
 	// skipsQuorumChecks lets a test follow a defect until the guest sees it.
 	skipsQuorumChecks bool
 	// forcesWritesWhileSettling lets a test write while no fault is drawn.

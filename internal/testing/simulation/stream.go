@@ -176,14 +176,17 @@ func (s *stream) flushChunks(loaded func()) {
 
 // WaitForChunkAck implements migration.Link.
 func (s *stream) WaitForChunkAck() ([]byte, error) {
+	var report []byte
 	s.flushChunks(func() {
-		if _, err := s.incoming.AcknowledgeChunks(); err != nil {
+		var err error
+		if report, err = s.incoming.AcknowledgeChunks(); err != nil {
 			s.destination.machine.FailIncoming(s.attemptID, err)
 		} else {
 			s.sendFrame(s.destination, s.source, func() { task.SendSignal(s.acknowledged) })
 		}
 	})
-	return nil, s.waitForAnswer(s.acknowledged)
+	err := s.waitForAnswer(s.acknowledged)
+	return report, err
 }
 
 // SendState implements migration.Link.

@@ -12,6 +12,7 @@ import (
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/libvirt/gate"
 )
 
 // driver implements vmm.Driver. A run has either the stand-in's order of events or QEMU's:
@@ -22,7 +23,7 @@ import (
 //	adoption  the disks reconnect             also a stop and a start
 type driver struct{ agent *agent }
 
-func (w *world) hasQEMUOrder() bool { return w.seed%2 == 0 }
+func (w *world) hasQEMUOrder() bool { return w.seed%2 == 0 || w.profile.hasLibvirtOrder }
 
 func (d driver) GetCapabilities(*apiv1.VmSpec) vmm.Capabilities {
 	isQEMU := d.agent.world.hasQEMUOrder()
@@ -43,6 +44,9 @@ func (d driver) connect(ctx context.Context, config vmm.Config, isAdopted bool) 
 	g := d.agent.host.findDirectory(config.Directory).guest
 	i := &instance{agent: d.agent, guest: g, grantNumber: config.GrantNumber, isAdopted: isAdopted}
 	if err := i.waitForProcess(ctx, 0); err != nil {
+		if g.profile.hasLibvirtOrder && isAdopted && errors.Is(err, vmm.ErrNotRunning) {
+			return nil, (&gate.Gate{HasGranted: g.libvirt.hasGranted}).GetResumeError()
+		}
 		// Even grants stand for a VMM that leaves a proof, and odd ones for one that does not.
 		if isAdopted && errors.Is(err, vmm.ErrNotRunning) && !g.hasReadResume && config.GrantNumber%2 == 0 {
 			return nil, vmm.ErrNeverRan
@@ -50,6 +54,9 @@ func (d driver) connect(ctx context.Context, config vmm.Config, isAdopted bool) 
 		return nil, err
 	}
 	g.selfPause, g.isStepForbidden = nil, false
+	if g.profile.hasLibvirtOrder {
+		return i.wrapForLibvirt(), nil
+	}
 	return i, nil
 }
 
