@@ -5,33 +5,26 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+
+	"github.com/google/renameio/v2"
 )
 
 // Replace calls write with a temporary file of mode 0600, and then renames that
-// to path. The result survives a crash of the process, but not a power loss.
+// to path. A power loss can undo the replacement.
 func Replace(path string, write func(*os.File) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(write(file), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+	if err = write(file.File); err == nil {
+		err = file.CloseAtomicallyReplace()
 	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return nil
+	return errors.Join(err, file.Cleanup())
 }
 
 // ReplaceDurably is Replace whose result also survives a power loss.
 func ReplaceDurably(path string, write func(*os.File) error) error {
-	err := Replace(path, func(file *os.File) error {
-		if err := write(file); err != nil {
-			return err
-		}
-		return file.Sync()
-	})
-	if err != nil {
+	if err := Replace(path, write); err != nil {
 		return err
 	}
 	return SyncPath(filepath.Dir(path))

@@ -4,13 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 )
-
-// Record is RecordSelf for another process.
-func Record(path string, pid int) error { return recordProcess(path, strconv.Itoa(pid)) }
 
 // OpenRecorded returns the process of a pid file as for WaitForExit, or nil if it does not exist.
 func OpenRecorded(path string) (pid int, process *os.File, err error) {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,42 +17,43 @@ import (
 // later one with the same pid. A confined VMM could release a lock, but can change neither file.
 const startTimeSuffix = ".start"
 
-// readIdentity returns the pid and the start time of /proc/name, as the kernel formats them.
-func readIdentity(name string) (pid, startTime string, err error) {
-	const startTimeIndex = 19 // Among the fields after the command's name.
-	contents, err := os.ReadFile("/proc/" + name + "/stat")
+func readStartTime(pid int) (string, error) {
+	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return "", "", err
+		return "", err
 	}
-	status := string(contents)
-	fields := strings.Fields(status[strings.LastIndexByte(status, ')')+1:])
-	if len(fields) <= startTimeIndex {
-		return "", "", fmt.Errorf("/proc/%s/stat has no start time: %q", name, status)
-	}
-	pid, _, _ = strings.Cut(status, " ")
-	return pid, fields[startTimeIndex], nil
+	status, err := process.Stat()
+	return strconv.FormatUint(status.Starttime, 10), err
 }
 
 // RecordSelf writes the pid file path, with the caller's pid in the namespace of /proc.
-func RecordSelf(path string) error { return recordProcess(path, "self") }
-
-func recordProcess(path, name string) error {
-	pid, startTime, err := readIdentity(name)
+func RecordSelf(path string) error {
+	self, err := procfs.Self()
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(path+startTimeSuffix, []byte(startTime), 0o600), os.WriteFile(path, []byte(pid+"\n"), 0o600))
+	return Record(path, self.PID)
+}
+
+// Record writes the pid file path for the process with pid.
+func Record(path string, pid int) error {
+	startTime, err := readStartTime(pid)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(path+startTimeSuffix, []byte(startTime), 0o600), os.WriteFile(path, fmt.Appendln(nil, pid), 0o600))
 }
 
 // getRecordedPID returns the pid that RecordSelf has written, or zero if that process does not exist.
 func getRecordedPID(path string) (int, error) {
-	pid, pidErr := os.ReadFile(path)
+	line, pidErr := os.ReadFile(path)
 	expectedStartTime, err := os.ReadFile(path + startTimeSuffix)
-	name, isComplete := strings.CutSuffix(string(pid), "\n")
-	if err = cmp.Or(pidErr, err); err == nil && isComplete {
+	digits, isComplete := strings.CutSuffix(string(line), "\n")
+	pid, syntaxErr := strconv.Atoi(digits)
+	if err = cmp.Or(pidErr, err); err == nil && isComplete && syntaxErr == nil {
 		var startTime string
-		if _, startTime, err = readIdentity(name); err == nil && startTime == string(expectedStartTime) {
-			return strconv.Atoi(name)
+		if startTime, err = readStartTime(pid); err == nil && startTime == string(expectedStartTime) {
+			return pid, nil
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ESRCH) {
