@@ -62,3 +62,7 @@ The 33 scripts about restores and controllers pass, as does `rolled-back-node-vo
 | Every one that restores a backup or a snapshot of the controllers or of an external etcd | `cluster reconcile --confirm` | It is the rule itself. |
 | `controller-replaced-at-new-address` | `--accept-old-records` on the two that restart | With one controller dead, a restart of another ends etcd's quorum. The restarted one might be rolled back and the running one might lag, and Raft would then overwrite the absent one. |
 | `rolled-back-node-votes` | `cluster reconcile --confirm` | Its third store node was down for over 3 s, so it is no witness, and both witnesses are then unreachable. Keeping a dead node as a witness would instead close the records at each restart of a single controller. |
+
+`tools/confirm-records.py` adds the confirmation to any script: put it in `bin/drainless`, and name the real program in `DRAINLESS_PROGRAM`. With it these pass: `operator/restore-*`, `operator/restored-confirmation-calls-host-safe`, `operator/adopt-with-nodes-down-strands-segment`, `operator/store-remove-ignores-orphans`, `operator/completed-import-stays-incomplete`, `handoff/restored-*`, `reports/controller-snapshot-kills-running-vm`, `store/rolled-back-node-votes`, and from `leads/`: `external-etcd-snapshot-*`, `external-etcd-restore-*`, `adopt-without-quorum-*`, `adopted-vm-*`, `interrupted-copy-*` and `empty-controller-*`.
+
+`store/learner-skips-wait-for-intact-voter` needs 300 MiB of damage in one segment, which a striped disk of 1 GiB lacks. Its copy damages 1,200 MiB of a disk of 2 GiB, and passes.
