@@ -2,7 +2,6 @@ package testhook
 
 // The mutations that each remove one rule of snapshots.
 const (
-	CutDisksSeparately     Mutation = "cut-disks-separately"
 	CutBeforeReplay        Mutation = "cut-before-replay"
 	CutBeforeSeal          Mutation = "cut-before-seal"
 	ConfirmCutOnOneReply   Mutation = "confirm-cut-on-one-reply"
@@ -15,7 +14,6 @@ const (
 	KeepCutWithoutSource   Mutation = "keep-cut-without-source"
 	DiscardDeletedLayer    Mutation = "discard-deleted-layer"
 	ReadUnlistedSnapshot   Mutation = "read-unlisted-snapshot"
-	ReadSnapshotFromOne    Mutation = "read-snapshot-from-one"
 	ListChangesFromOne     Mutation = "list-changes-from-one"
 	KeepLearnerWithoutCut  Mutation = "keep-learner-without-cut"
 	ReadUnverifiedSnapshot Mutation = "read-unverified-snapshot"

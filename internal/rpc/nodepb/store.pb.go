@@ -399,7 +399,9 @@ type StoreHeartbeat struct {
 	// Why the node's disk cannot serve requests now, or empty.
 	DiskError string `protobuf:"bytes,10,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// The store nodes to which the round trip is long, while that to at least half of its peers is not.
-	SlowPeers     []string `protobuf:"bytes,11,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
+	SlowPeers []string `protobuf:"bytes,11,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
+	// The replicas whose snapshots have changed since the previous message. After each AdmitStore, all that have any.
+	Snapshots     []*SnapshotReport `protobuf:"bytes,60,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,188 @@ func (x *StoreHeartbeat) GetSlowPeers() []string {
 	return nil
 }
 
+func (x *StoreHeartbeat) GetSnapshots() []*SnapshotReport {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+// SnapshotReport has the snapshots whose cut one replica has.
+type SnapshotReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DiskId    uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Index     uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Snapshots []*SnapshotSpace       `protobuf:"bytes,3,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// What the deletion of all of them would free.
+	RetainedBytes uint64 `protobuf:"varint,4,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotReport) Reset() {
+	*x = SnapshotReport{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotReport) ProtoMessage() {}
+
+func (x *SnapshotReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotReport.ProtoReflect.Descriptor instead.
+func (*SnapshotReport) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SnapshotReport) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *SnapshotReport) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SnapshotReport) GetSnapshots() []*SnapshotSpace {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *SnapshotReport) GetRetainedBytes() uint64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
+}
+
+type SnapshotSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// What the deletion of only this one would free.
+	ExclusiveBytes uint64 `protobuf:"varint,2,opt,name=exclusive_bytes,json=exclusiveBytes,proto3" json:"exclusive_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SnapshotSpace) Reset() {
+	*x = SnapshotSpace{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotSpace) ProtoMessage() {}
+
+func (x *SnapshotSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotSpace.ProtoReflect.Descriptor instead.
+func (*SnapshotSpace) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SnapshotSpace) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SnapshotSpace) GetExclusiveBytes() uint64 {
+	if x != nil {
+		return x.ExclusiveBytes
+	}
+	return 0
+}
+
+type DeleteSnapshots struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	SnapshotIds   []uint64               `protobuf:"fixed64,2,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSnapshots) Reset() {
+	*x = DeleteSnapshots{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSnapshots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSnapshots) ProtoMessage() {}
+
+func (x *DeleteSnapshots) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSnapshots.ProtoReflect.Descriptor instead.
+func (*DeleteSnapshots) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeleteSnapshots) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *DeleteSnapshots) GetSnapshotIds() []uint64 {
+	if x != nil {
+		return x.SnapshotIds
+	}
+	return nil
+}
+
 type SegmentReport struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	DiskId               uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
@@ -564,7 +748,7 @@ type SegmentReport struct {
 
 func (x *SegmentReport) Reset() {
 	*x = SegmentReport{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +760,7 @@ func (x *SegmentReport) String() string {
 func (*SegmentReport) ProtoMessage() {}
 
 func (x *SegmentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +773,7 @@ func (x *SegmentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReport.ProtoReflect.Descriptor instead.
 func (*SegmentReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SegmentReport) GetDiskId() uint64 {
@@ -776,7 +960,7 @@ type SegmentDescription struct {
 
 func (x *SegmentDescription) Reset() {
 	*x = SegmentDescription{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +972,7 @@ func (x *SegmentDescription) String() string {
 func (*SegmentDescription) ProtoMessage() {}
 
 func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +985,7 @@ func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDescription.ProtoReflect.Descriptor instead.
 func (*SegmentDescription) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SegmentDescription) GetRequestId() uint64 {
@@ -879,7 +1063,7 @@ type KnownGrant struct {
 
 func (x *KnownGrant) Reset() {
 	*x = KnownGrant{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1075,7 @@ func (x *KnownGrant) String() string {
 func (*KnownGrant) ProtoMessage() {}
 
 func (x *KnownGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1088,7 @@ func (x *KnownGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownGrant.ProtoReflect.Descriptor instead.
 func (*KnownGrant) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KnownGrant) GetNumber() uint32 {
@@ -940,6 +1124,7 @@ type StoreCommand struct {
 	//	*StoreCommand_ReleaseOwners
 	//	*StoreCommand_Describe
 	//	*StoreCommand_SearchFormerReplicas
+	//	*StoreCommand_DeleteSnapshots
 	Body isStoreCommand_Body `protobuf_oneof:"body"`
 	// The leader's term. The node ends the stream at a lower one than it has had, unless that is zero.
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
@@ -953,7 +1138,7 @@ type StoreCommand struct {
 
 func (x *StoreCommand) Reset() {
 	*x = StoreCommand{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1150,7 @@ func (x *StoreCommand) String() string {
 func (*StoreCommand) ProtoMessage() {}
 
 func (x *StoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1163,7 @@ func (x *StoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommand.ProtoReflect.Descriptor instead.
 func (*StoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreCommand) GetBody() isStoreCommand_Body {
@@ -1060,6 +1245,15 @@ func (x *StoreCommand) GetSearchFormerReplicas() *SearchFormerReplicas {
 	return nil
 }
 
+func (x *StoreCommand) GetDeleteSnapshots() *DeleteSnapshots {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_DeleteSnapshots); ok {
+			return x.DeleteSnapshots
+		}
+	}
+	return nil
+}
+
 func (x *StoreCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1117,6 +1311,10 @@ type StoreCommand_SearchFormerReplicas struct {
 	SearchFormerReplicas *SearchFormerReplicas `protobuf:"bytes,12,opt,name=search_former_replicas,json=searchFormerReplicas,proto3,oneof"`
 }
 
+type StoreCommand_DeleteSnapshots struct {
+	DeleteSnapshots *DeleteSnapshots `protobuf:"bytes,60,opt,name=delete_snapshots,json=deleteSnapshots,proto3,oneof"`
+}
+
 func (*StoreCommand_Admit) isStoreCommand_Body() {}
 
 func (*StoreCommand_Install) isStoreCommand_Body() {}
@@ -1132,6 +1330,8 @@ func (*StoreCommand_ReleaseOwners) isStoreCommand_Body() {}
 func (*StoreCommand_Describe) isStoreCommand_Body() {}
 
 func (*StoreCommand_SearchFormerReplicas) isStoreCommand_Body() {}
+
+func (*StoreCommand_DeleteSnapshots) isStoreCommand_Body() {}
 
 // AdmitStore answers Hello.
 type AdmitStore struct {
@@ -1153,7 +1353,7 @@ type AdmitStore struct {
 
 func (x *AdmitStore) Reset() {
 	*x = AdmitStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1365,7 @@ func (x *AdmitStore) String() string {
 func (*AdmitStore) ProtoMessage() {}
 
 func (x *AdmitStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1378,7 @@ func (x *AdmitStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitStore.ProtoReflect.Descriptor instead.
 func (*AdmitStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdmitStore) GetIsRolledBack() bool {
@@ -1227,7 +1427,7 @@ type SegmentVersion struct {
 
 func (x *SegmentVersion) Reset() {
 	*x = SegmentVersion{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1439,7 @@ func (x *SegmentVersion) String() string {
 func (*SegmentVersion) ProtoMessage() {}
 
 func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1452,7 @@ func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentVersion.ProtoReflect.Descriptor instead.
 func (*SegmentVersion) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentVersion) GetDiskId() uint64 {
@@ -1286,7 +1486,7 @@ type SearchFormerReplicas struct {
 
 func (x *SearchFormerReplicas) Reset() {
 	*x = SearchFormerReplicas{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1498,7 @@ func (x *SearchFormerReplicas) String() string {
 func (*SearchFormerReplicas) ProtoMessage() {}
 
 func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1511,7 @@ func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchFormerReplicas.ProtoReflect.Descriptor instead.
 func (*SearchFormerReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SearchFormerReplicas) GetSets() []*FormerReplicaSet {
@@ -1335,7 +1535,7 @@ type FormerReplicaSet struct {
 
 func (x *FormerReplicaSet) Reset() {
 	*x = FormerReplicaSet{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1547,7 @@ func (x *FormerReplicaSet) String() string {
 func (*FormerReplicaSet) ProtoMessage() {}
 
 func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1560,7 @@ func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplicaSet.ProtoReflect.Descriptor instead.
 func (*FormerReplicaSet) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FormerReplicaSet) GetDiskId() uint64 {
@@ -1411,7 +1611,7 @@ type FormerReplica struct {
 
 func (x *FormerReplica) Reset() {
 	*x = FormerReplica{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1623,7 @@ func (x *FormerReplica) String() string {
 func (*FormerReplica) ProtoMessage() {}
 
 func (x *FormerReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1636,7 @@ func (x *FormerReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplica.ProtoReflect.Descriptor instead.
 func (*FormerReplica) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FormerReplica) GetStore() string {
@@ -1472,7 +1672,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1684,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1697,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -1516,7 +1716,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1728,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1741,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -1562,7 +1762,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1774,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1787,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -1608,7 +1808,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1820,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1833,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -1657,7 +1857,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1869,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1882,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -1716,7 +1916,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1928,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1941,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -1770,7 +1970,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1982,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1995,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -1852,7 +2052,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2064,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2077,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -1915,7 +2115,7 @@ type DescribeSegments struct {
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2127,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2140,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -1998,7 +2198,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xcf\x03\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\x8b\x04\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -2016,8 +2216,20 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"disk_error\x18\n" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
-	"slow_peers\x18\v \x03(\tR\tslowPeersB\r\n" +
-	"\v_live_bytes\"\xd2\a\n" +
+	"slow_peers\x18\v \x03(\tR\tslowPeers\x12:\n" +
+	"\tsnapshots\x18< \x03(\v2\x1c.drainless.v1.SnapshotReportR\tsnapshotsB\r\n" +
+	"\v_live_bytes\"\xa1\x01\n" +
+	"\x0eSnapshotReport\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x129\n" +
+	"\tsnapshots\x18\x03 \x03(\v2\x1b.drainless.v1.SnapshotSpaceR\tsnapshots\x12%\n" +
+	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\"H\n" +
+	"\rSnapshotSpace\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
+	"\x0fexclusive_bytes\x18\x02 \x01(\x04R\x0eexclusiveBytes\"M\n" +
+	"\x0fDeleteSnapshots\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12!\n" +
+	"\fsnapshot_ids\x18\x02 \x03(\x06R\vsnapshotIds\"\xd2\a\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -2059,7 +2271,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xad\x05\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xf9\x05\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -2068,7 +2280,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\apropose\x18\x05 \x01(\v2\x1f.drainless.v1.ProposeSuccessorsH\x00R\apropose\x12D\n" +
 	"\x0erelease_owners\x18\x06 \x01(\v2\x1b.drainless.v1.ReleaseOwnersH\x00R\rreleaseOwners\x12<\n" +
 	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribe\x12Z\n" +
-	"\x16search_former_replicas\x18\f \x01(\v2\".drainless.v1.SearchFormerReplicasH\x00R\x14searchFormerReplicas\x12\x12\n" +
+	"\x16search_former_replicas\x18\f \x01(\v2\".drainless.v1.SearchFormerReplicasH\x00R\x14searchFormerReplicas\x12J\n" +
+	"\x10delete_snapshots\x18< \x01(\v2\x1d.drainless.v1.DeleteSnapshotsH\x00R\x0fdeleteSnapshots\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12C\n" +
 	"\x10position_to_save\x183 \x01(\v2\x19.drainless.v1.LogPositionR\x0epositionToSaveB\x06\n" +
@@ -2142,71 +2355,77 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreMessage)(nil),         // 0: drainless.v1.StoreMessage
 	(*StorePosition)(nil),        // 1: drainless.v1.StorePosition
 	(*StoreHello)(nil),           // 2: drainless.v1.StoreHello
 	(*StoreBoot)(nil),            // 3: drainless.v1.StoreBoot
 	(*StoreHeartbeat)(nil),       // 4: drainless.v1.StoreHeartbeat
-	(*SegmentReport)(nil),        // 5: drainless.v1.SegmentReport
-	(*SegmentDescription)(nil),   // 6: drainless.v1.SegmentDescription
-	(*KnownGrant)(nil),           // 7: drainless.v1.KnownGrant
-	(*StoreCommand)(nil),         // 8: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),           // 9: drainless.v1.AdmitStore
-	(*SegmentVersion)(nil),       // 10: drainless.v1.SegmentVersion
-	(*SearchFormerReplicas)(nil), // 11: drainless.v1.SearchFormerReplicas
-	(*FormerReplicaSet)(nil),     // 12: drainless.v1.FormerReplicaSet
-	(*FormerReplica)(nil),        // 13: drainless.v1.FormerReplica
-	(*InstallSegments)(nil),      // 14: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),          // 15: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),          // 16: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),    // 17: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),    // 18: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),        // 19: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),         // 20: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),    // 21: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),     // 22: drainless.v1.DescribeSegments
-	(*LogPosition)(nil),          // 23: drainless.v1.LogPosition
-	(*Origin)(nil),               // 24: drainless.v1.Origin
+	(*SnapshotReport)(nil),       // 5: drainless.v1.SnapshotReport
+	(*SnapshotSpace)(nil),        // 6: drainless.v1.SnapshotSpace
+	(*DeleteSnapshots)(nil),      // 7: drainless.v1.DeleteSnapshots
+	(*SegmentReport)(nil),        // 8: drainless.v1.SegmentReport
+	(*SegmentDescription)(nil),   // 9: drainless.v1.SegmentDescription
+	(*KnownGrant)(nil),           // 10: drainless.v1.KnownGrant
+	(*StoreCommand)(nil),         // 11: drainless.v1.StoreCommand
+	(*AdmitStore)(nil),           // 12: drainless.v1.AdmitStore
+	(*SegmentVersion)(nil),       // 13: drainless.v1.SegmentVersion
+	(*SearchFormerReplicas)(nil), // 14: drainless.v1.SearchFormerReplicas
+	(*FormerReplicaSet)(nil),     // 15: drainless.v1.FormerReplicaSet
+	(*FormerReplica)(nil),        // 16: drainless.v1.FormerReplica
+	(*InstallSegments)(nil),      // 17: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),          // 18: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),          // 19: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),    // 20: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),    // 21: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),        // 22: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),         // 23: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),    // 24: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),     // 25: drainless.v1.DescribeSegments
+	(*LogPosition)(nil),          // 26: drainless.v1.LogPosition
+	(*Origin)(nil),               // 27: drainless.v1.Origin
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
 	4,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
-	23, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
+	26, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
 	1,  // 3: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
 	1,  // 4: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
-	5,  // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
+	8,  // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 6: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	24, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	27, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
 	1,  // 8: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	5,  // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
-	6,  // 10: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
-	7,  // 11: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
-	9,  // 12: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	14, // 13: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	15, // 14: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	16, // 15: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	17, // 16: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	19, // 17: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	22, // 18: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	11, // 19: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
-	23, // 20: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
-	23, // 21: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
-	10, // 22: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
-	12, // 23: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	13, // 24: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	18, // 25: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	20, // 26: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	21, // 27: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	21, // 28: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	0,  // 29: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	8,  // 30: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	30, // [30:31] is the sub-list for method output_type
-	29, // [29:30] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	8,  // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
+	5,  // 10: drainless.v1.StoreHeartbeat.snapshots:type_name -> drainless.v1.SnapshotReport
+	6,  // 11: drainless.v1.SnapshotReport.snapshots:type_name -> drainless.v1.SnapshotSpace
+	9,  // 12: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
+	10, // 13: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
+	12, // 14: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	17, // 15: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	18, // 16: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	19, // 17: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	20, // 18: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	22, // 19: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	25, // 20: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	14, // 21: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	7,  // 22: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
+	26, // 23: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	26, // 24: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
+	13, // 25: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	15, // 26: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	16, // 27: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	21, // 28: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	23, // 29: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	24, // 30: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	24, // 31: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	0,  // 32: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	11, // 33: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	33, // [33:34] is the sub-list for method output_type
+	32, // [32:33] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -2221,7 +2440,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreMessage_SavedPosition)(nil),
 	}
 	file_internal_rpc_nodepb_store_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_rpc_nodepb_store_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_rpc_nodepb_store_proto_msgTypes[11].OneofWrappers = []any{
 		(*StoreCommand_Admit)(nil),
 		(*StoreCommand_Install)(nil),
 		(*StoreCommand_Delete)(nil),
@@ -2230,6 +2449,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreCommand_ReleaseOwners)(nil),
 		(*StoreCommand_Describe)(nil),
 		(*StoreCommand_SearchFormerReplicas)(nil),
+		(*StoreCommand_DeleteSnapshots)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2237,7 +2457,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,6 +19,8 @@ type Grant struct {
 	Attempt uint64 `json:"attempt"`
 	// Scope is zero for an operator's grant, and from a controller that predates it.
 	Scope GrantScope `json:"scope,omitzero"`
+	// Snapshot makes it a grant to read that snapshot, which is ready, and nothing else. Number is zero then.
+	Snapshot SnapshotID `json:"snapshot,omitzero"`
 }
 
 // GrantScope limits what a host accepts a grant for. Only that host checks it, so a

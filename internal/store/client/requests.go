@@ -62,7 +62,7 @@ func (a *Attachment) retryDeferred(now time.Duration) {
 func (a *Attachment) initializeRequest(message *wire.Message, kind wire.Kind, seg *segment, slot int, seal wire.Seal) {
 	if seg.context == nil || seg.context.Seal != seal {
 		seg.context.Retire()
-		seg.context = &wire.Context{Grant: a.config.Grant, Config: seg.token, Seal: seal}
+		seg.context = &wire.Context{Grant: a.config.Grant, Config: seg.token, Seal: seal, Cuts: seg.cuts}
 	}
 	*message = wire.Message{
 		Kind: kind, Attachment: a.id, Disk: a.grant.Disk, Segment: uint32(seg.index), ConfigVersion: seg.version,
@@ -77,6 +77,8 @@ func (a *Attachment) initializeRequest(message *wire.Message, kind wire.Kind, se
 func (a *Attachment) appendControlRequest(batch []wire.Message, seg *segment, slot int, kind wire.Kind) []wire.Message {
 	var message wire.Message
 	switch {
+	case a.session != nil && a.session.reader != nil:
+		return a.session.reader.appendListRequest(batch, seg, slot)
 	case kind == wire.KindRegister && a.registration != nil:
 		a.initializeRequest(&message, kind, seg, slot, wire.Seal{})
 		message.ID = a.registration.id

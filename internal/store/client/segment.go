@@ -27,6 +27,8 @@ type segment struct {
 	isFenced bool
 	// context is the one that the latest request used, or nil.
 	context *wire.Context
+	// cuts are those that the requests carry.
+	cuts []vdisk.Cut
 }
 
 type member struct {
@@ -68,7 +70,7 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 	seg.context.Retire()
 	*seg = segment{
 		index: int(config.Index), version: config.Version, blockCount: wire.GetSegmentBlocks(config), token: slices.Clone(token),
-		isFenced: seg.isFenced,
+		isFenced: seg.isFenced, cuts: seg.cuts,
 	}
 	a.openMembers(seg, config)
 	for _, previous := range previousMembers {
@@ -92,6 +94,9 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 }
 
 func (a *Attachment) openMembers(seg *segment, config *vdisk.SegmentConfig) {
+	if a.grant.Snapshot != 0 {
+		config.Learner = vdisk.Member{} // Every quorum has two voters, and a reader needs no other member.
+	}
 	for slot, configured := range config.ListMembers() {
 		seg.members = append(seg.members, member{lane: a.acquireLane(configured), incarnation: configured.Incarnation})
 		seg.dataSlots.add(slot)

@@ -46,6 +46,10 @@ type session struct {
 	// lossDeadline is that of the next resendLostOperations.
 	lossDeadline time.Duration
 	settlement   settlement
+	// snapshot is that of the latest cut.
+	snapshot vdisk.SnapshotID
+	// reader is nil unless the session only reads a snapshot.
+	reader *SnapshotReader
 }
 
 // segmentSession is the state of one segment in one session.
@@ -79,6 +83,7 @@ type segmentSession struct {
 	watermark        vdisk.Version
 	// watermarkSent has the members to which a request has carried watermark.
 	watermarkSent slotSet
+	cuts          cutListing
 }
 
 func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *session {
@@ -201,6 +206,9 @@ func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 		s.deferRequest(seg, slot, op)
 		return
 	}
+	if s.segments[seg.index].cuts.isOpen() {
+		s.addListedCuts(seg, slot, reply)
+	}
 	s.attachment.acknowledgeGrantFence(seg, slot)
 	s.acknowledgeFence(seg, slot, reply)
 	switch {
@@ -208,6 +216,8 @@ func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 		s.handleCollectReply(seg, slot, reply)
 	case reply.Kind == wire.KindFence:
 		s.acknowledgeSettlement(seg, slot, reply)
+	case reply.Kind == wire.KindListChanges && s.reader != nil:
+		s.reader.handleListReply(seg, slot, reply)
 	case op == nil:
 	case op.kind == wire.KindRead:
 		s.handleReadReply(op, slot, reply)
@@ -268,7 +278,7 @@ func (s *session) resendOperations(isSelected func(op *operation, slot int) bool
 // forgetReplies discards the partial quorums of a segment's old configuration.
 func (s *session) forgetReplies(seg *segment) {
 	state := &s.segments[seg.index]
-	state.fenced = 0
+	state.fenced, state.cuts.answered = 0, 0
 	if state.laggingSlots != 0 {
 		state.laggingSlots = 1<<maxMemberCount - 1
 	}

@@ -10,16 +10,21 @@ import (
 
 // advanceWatermark raises the watermark to just below the oldest unfinished
 // write. Any watermark of this epoch also settles the earlier epochs, so there
-// is none until their writes are superseded by a replay or void by a seal.
+// is none until their writes are superseded by a replay or void by a seal, and
+// until the session knows their cuts.
 func (s *session) advanceWatermark(state *segmentSession) {
 	watermark := vdisk.Version{Epoch: s.epoch, Sequence: state.lastSequence}
 	if oldest := state.unfinishedWrites.getFront(); oldest != nil {
 		watermark.Sequence = oldest.operation.sequence - 1
 	}
-	if !s.isReplayEnded || state.recovery != nil || watermark.Sequence < state.replaySequence || watermark == state.watermark {
+	if !s.isReplayEnded || !state.cuts.isLearned || state.recovery != nil || watermark.Sequence < state.replaySequence || watermark == state.watermark {
 		return
 	}
+	previous := state.watermark
 	state.watermark, state.watermarkSent, state.watermarkTime = watermark, 0, s.now
+	if state.cuts.pending.Snapshot != 0 {
+		s.sendReachedCut(state, previous)
+	}
 	s.attachment.armDeadline(&s.watermarkDeadline, watermarkDelay)
 }
 

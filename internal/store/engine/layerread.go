@@ -17,6 +17,13 @@ func NewLayerView(version vdisk.Version) View {
 	return View{isSettledOnly: true, top: version, isOneLayer: true}
 }
 
+// BeginSnapshotRead is BeginReads for one read with NewSnapshotView(cut).
+func (e *Engine) BeginSnapshotRead(key SegmentKey, cut vdisk.Version, read *PendingRead) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.beginRead(e.getSegment(key), NewSnapshotView(cut), read)
+}
+
 // selectLayeredVersions is the settled part of selectVersions for a segment with layers.
 func (e *Engine) selectLayeredVersions(s *segment, view View, read *PendingRead) {
 	bottom, top := -1, len(s.layers)-1

@@ -54,9 +54,9 @@ func (s *segment) describeIntact(stored []engine.Extent) []wire.Extent {
 	return extents[:min(len(extents), wire.MaxExtentCount)]
 }
 
-// hasSettled reports whether the block's settled version is at least that one.
+// hasSettled reports whether the block's settled version in the same layer is at least that one.
 func (s *segment) hasSettled(stored blockVersion) bool {
-	return !s.readVersion(engine.ViewSettled, stored.block).Less(stored.version)
+	return !s.readVersion(engine.NewLayerView(stored.version), stored.block).Less(stored.version)
 }
 
 // applyExtents stores the extents of a repair reply whose state has been merged.

@@ -37,7 +37,7 @@ func (s *segment) newRootComparison() step {
 // listDigests answers a comparison.
 func (s *segment) listDigests(request, reply *wire.Message) {
 	reply.SetDigestLevel(min(request.GetDigestLevel(), maxDigestLevel))
-	digests := s.listRangeDigests(reply.GetDigestLevel(), request.FirstBlock, uint64(request.BlockCount), wire.MaxDigestCount+1)
+	digests := s.listRangeDigests(request.Body.Floor, reply.GetDigestLevel(), request.FirstBlock, uint64(request.BlockCount), wire.MaxDigestCount+1)
 	if len(digests) > wire.MaxDigestCount {
 		reply.Flags |= wire.FlagMore
 		reply.FirstBlock = getChunkStart(digests[wire.MaxDigestCount].Chunk)
@@ -49,18 +49,18 @@ func (s *segment) listDigests(request, reply *wire.Message) {
 }
 
 // listRangeDigests continues to the end of the segment if blockCount is zero.
-func (s *segment) listRangeDigests(level, firstBlock, blockCount uint64, maxCount int) []engine.ChunkDigest {
+func (s *segment) listRangeDigests(floor vdisk.Version, level, firstBlock, blockCount uint64, maxCount int) []engine.ChunkDigest {
 	if blockCount > 0 {
 		maxCount = min(maxCount, int((blockCount-1)/getDigestBlocks(level))+1)
 	}
-	digests := s.node.engine.ListLevelDigests(s.key, int(level), getChunk(firstBlock), maxCount)
+	digests := s.node.engine.ListLayerDigests(s.key, floor, int(level), getChunk(firstBlock), maxCount)
 	return slices.DeleteFunc(digests, func(digest engine.ChunkDigest) bool {
 		return blockCount > 0 && getChunkStart(digest.Chunk) >= firstBlock+blockCount
 	})
 }
 
 // listDifferingDigests returns those of one page of a peer's digests beneath which something must be pulled.
-func (s *segment) listDifferingDigests(level uint64, digests []wire.Digest) (differing []wire.Digest) {
+func (s *segment) listDifferingDigests(floor vdisk.Version, level uint64, digests []wire.Digest) (differing []wire.Digest) {
 	s.pruneCorrupt()
 	if len(digests) == 0 {
 		return nil
@@ -71,7 +71,7 @@ func (s *segment) listDifferingDigests(level uint64, digests []wire.Digest) (dif
 	}
 	// A digest beyond the local page only looks different, which costs one request.
 	start, end := getChunkStart(digests[0].Chunk), getChunkStart(digests[len(digests)-1].Chunk)+digestBlocks
-	local := s.listRangeDigests(level, start, end-start, 2*wire.MaxDigestCount)
+	local := s.listRangeDigests(floor, level, start, end-start, 2*wire.MaxDigestCount)
 	for _, digest := range digests {
 		for len(local) > 0 && local[0].Chunk < digest.Chunk {
 			local = local[1:]
@@ -84,9 +84,9 @@ func (s *segment) listDifferingDigests(level uint64, digests []wire.Digest) (dif
 }
 
 // listNextSteps returns the comparisons or the pulls that follow from the reply to a comparison.
-func (p *pair) listNextSteps(reply *wire.Message) (steps []step) {
+func (p *pair) listNextSteps(floor vdisk.Version, reply *wire.Message) (steps []step) {
 	level := min(reply.GetDigestLevel(), maxDigestLevel)
-	digests := p.segment.listDifferingDigests(level, reply.Body.Digests)
+	digests := p.segment.listDifferingDigests(floor, level, reply.Body.Digests)
 	if level == 0 {
 		return listPulls(digests)
 	}

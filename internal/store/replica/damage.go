@@ -94,7 +94,7 @@ func (s *segment) repairReplay(source *pair, peerWatermark vdisk.Version, block 
 		return nil
 	}
 	var stored [1]engine.Block
-	s.node.engine.BeginRead(s.key, engine.ViewSettled, block, stored[:], nil)
+	s.node.engine.BeginRead(s.key, engine.NewLayerView(offered.Version), block, stored[:], nil)
 	damaged := blockVersion{block: block, version: stored[0].Version}
 	if !s.corrupt[damaged] || !offered.Version.Less(damaged.version) || peerWatermark.Less(damaged.version) {
 		return nil

@@ -63,7 +63,7 @@ func (h *handler) authorizeRequest(request *wire.Message, s *segment) (*vdisk.Gr
 		}
 	}
 	grant := &cached.grant
-	hasEpoch := request.Kind != wire.KindRegister && request.Kind != wire.KindQuery
+	hasEpoch := request.Kind != wire.KindRegister && request.Kind != wire.KindQuery && grant.Snapshot == 0
 	switch {
 	case grant.Host != h.name || grant.Disk != request.Disk:
 		return nil, fmt.Errorf("the grant of host %q for disk %s does not cover host %q and disk %s", grant.Host, grant.Disk, h.name, request.Disk)

@@ -22,6 +22,10 @@ func (h *handler) handleHostRequest(request *wire.Message) {
 	if s = h.lockSegment(request, s); s == nil {
 		return
 	}
+	if grant.Snapshot != 0 || request.Kind == wire.KindListChanges {
+		h.handleSnapshotRequest(request, s, grant.Snapshot)
+		return
+	}
 	h.serveHostRequest(request, s, grant)
 	s.mutex.Unlock()
 	h.runReads()
@@ -109,7 +113,9 @@ func (h *handler) deferRequest(request *wire.Message, cause error) {
 // addVote adds a reply that tells the host the position that it depends on.
 func (h *handler) addVote(request *wire.Message, s *segment, status wire.Status, position engine.Position) *wire.Message {
 	reply := h.addReply(request, status, nil, position)
-	h.setVotePosition(reply, request, s, position)
+	if h.setVotePosition(reply, request, s, position); request.Kind == wire.KindFence && len(s.cuts.all) > 0 {
+		reply.Body = &wire.Body{State: wire.SegmentState{Cuts: s.listCuts()}}
+	}
 	return reply
 }
 
@@ -121,7 +127,9 @@ func (h *handler) setVotePosition(reply, request *wire.Message, s *segment, log 
 	if position.IsAfter(request.Position) {
 		tag = w.tagger.computeTag(position, &h.tagBuffer)
 	}
-	reply.SetPosition(position, tag)
+	if reply.SetPosition(position, tag); len(s.cuts.all) > 0 {
+		reply.Flags |= wire.FlagHasCuts
+	}
 }
 
 func checkHostRequest(request *wire.Message, config *vdisk.SegmentConfig) error {
@@ -172,13 +180,13 @@ func (s *segment) admitEpoch(request *wire.Message, grant *vdisk.Grant) (wire.St
 		return wire.StatusFenced, nil
 	}
 	if request.Epoch <= s.state.Fence && seal.Epoch <= sealEpoch {
-		return wire.StatusOK, s.settle(request.Watermark)
+		return wire.StatusOK, s.settle(request.Watermark, request.Context.Cuts)
 	}
 	known := s.state.Seals
 	if request.Body != nil {
 		known = request.Body.State.Seals
 	}
-	update := wire.SegmentState{Fence: request.Epoch, Watermark: request.Watermark, Grants: []vdisk.Grant{*grant}, LowestGrant: grant.Number}
+	update := wire.SegmentState{Fence: request.Epoch, Watermark: request.Watermark, Grants: []vdisk.Grant{*grant}, LowestGrant: grant.Number, Cuts: request.Context.Cuts}
 	var sealErr error
 	if seal.Epoch > sealEpoch {
 		if update.Seals, sealErr = s.extendSeals(known, seal); sealErr != nil {

@@ -66,11 +66,9 @@ func (t *transfer) advanceIndexRepair(reply *wire.Message) error {
 		return errCorruptSource
 	}
 	if reply.Kind == wire.KindPullUnsettled {
-		for _, unreadable := range t.unreadableChunks {
-			t.steps = append(t.steps, step{kind: wire.KindPullSettled, firstBlock: getChunkStart(unreadable.Chunk)})
-		}
+		t.layers.planLayers(reply.Body.State.Cuts)
 	}
-	if !t.isDone() {
+	if t.advanceLayer(); !t.isDone() {
 		return nil
 	}
 	for _, unreadable := range t.unreadableChunks {

@@ -156,6 +156,8 @@ func (s *segment) prepareJoin(config *vdisk.SegmentConfig, index int) (metadata,
 	hasDeletedGeneration := s.hasDeletedGeneration || mayHaveOtherGeneration && s.phase != phaseAbsent && !config.IsSeed(index)
 	var err error
 	switch {
+	case config.IsSeed(index) && len(s.cuts.all) > 0:
+		err = s.setCuts(nil) // The seeds may lack any of their versions.
 	case s.phase == phaseAbsent || s.phase == phaseDropped || config.IsSeed(index):
 	case mayHaveOtherGeneration && !testhook.IsMutated(testhook.KeepOldGeneration):
 		testhook.MarkBranch("replica.generation-discarded")
@@ -202,6 +204,7 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	}
 	s.resetUnreachableMembers(config)
 	s.config, s.isCopyBlocked, s.missing, s.search.voters = *config, false, missingBlocks{}, nil
+	s.cuts.all = s.node.engine.ListCuts(s.key)
 	s.applyMembership()
 	s.hostOutage.slots = 0
 	s.repairRound++

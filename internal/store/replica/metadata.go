@@ -171,6 +171,7 @@ func (n *Node) loadSegments() error {
 		if recorder, isSupported := n.config.Recorder.(RecoveryRecorder); isSupported && s.isMember() {
 			recorder.RecordRecovery(s.getHistoryState())
 		}
+		s.cuts.all = n.engine.ListCuts(s.key)
 		s.applyMembership()
 		s.loadLostVersions()
 		s.lag.markBehind()

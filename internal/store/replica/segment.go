@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/replica/eligibility"
@@ -27,6 +28,7 @@ type segment struct {
 	watermark   vdisk.Version
 	isDeleted   bool
 	eligibility eligibility.State
+	cuts        cutState
 	// answeredPeers has the peers that have shown, before the boot is confirmed, that they have no newer configuration.
 	answeredPeers []string
 	// isOwnerAwaited is set by a copy that is refused until the owner has checked this boot.
@@ -90,7 +92,7 @@ func (s *segment) needsCopy() bool { return s.phase != phaseVoting && !s.isCopie
 
 func (s *segment) getState() wire.SegmentState {
 	state := s.state
-	state.Watermark = s.watermark
+	state.Watermark, state.Cuts = s.watermark, s.listCuts()
 	return state
 }
 
@@ -132,18 +134,26 @@ func (s *segment) mergeState(other *wire.SegmentState) error {
 			return err
 		}
 	}
-	if err := s.settle(state.GetSeal().Watermark); err != nil {
-		return err
+	// A seal's own watermark settles nothing, since its sender may not know the cuts below it.
+	if testhook.IsMutated(testhook.SettleSealWatermark) {
+		_ = s.settle(state.GetSeal().Watermark, other.Cuts)
 	}
-	return s.settle(other.Watermark)
+	return s.settle(other.Watermark, other.Cuts)
 }
 
-func (s *segment) settle(watermark vdisk.Version) error {
+// settle raises the watermark. cuts has every cut of a ready snapshot below it.
+func (s *segment) settle(watermark vdisk.Version, cuts []vdisk.Cut) error {
 	if !s.watermark.Less(watermark) {
 		return nil
 	}
+	if err := s.adoptCuts(cuts, watermark); err != nil {
+		return err
+	}
 	if err := s.recordMutation(s.node.engine.Settle(s.key, watermark)); err != nil {
 		return err
+	}
+	if len(s.listCuts()) < len(s.cuts.all) {
+		s.statePosition = s.position // A reply may now list another cut.
 	}
 	s.watermark = watermark
 	s.markChanged(false)

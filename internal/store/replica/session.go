@@ -21,6 +21,7 @@ type Session struct {
 	incarnation uint64
 	// descriptionRequests wait for a heartbeat.
 	descriptionRequests []descriptionRequest
+	snapshots           snapshotReporter
 }
 
 // OpenSession returns a session, which replaces the previous one, and its Hello. The
@@ -58,6 +59,7 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 		return fmt.Errorf("the controller refused this store node: %s", body.Refuse.GetReason())
 	case *nodepb.StoreCommand_Admit:
 		n.witness.applyAdmission(s.incarnation, body.Admit)
+		s.snapshots.resetReports(n)
 	case *nodepb.StoreCommand_SearchFormerReplicas:
 		for _, set := range body.SearchFormerReplicas.GetSets() {
 			n.setFormerReplicas(set)
@@ -86,6 +88,9 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 	for _, disk := range command.GetDelete().GetDiskIds() {
 		checkError(n.DeleteDisk(vdisk.ID(disk)))
 	}
+	if deletion := command.GetDeleteSnapshots(); deletion != nil {
+		checkError(n.applySnapshotDeletion(deletion))
+	}
 	return spaceErr
 }
 
@@ -100,6 +105,7 @@ func (s *Session) CreateHeartbeat() (*nodepb.StoreHeartbeat, error) {
 	}
 	return &nodepb.StoreHeartbeat{
 		Position: encodePosition(state), Segments: reports, SlowPeers: n.repairer.listSlowPeers(),
+		Snapshots:       s.snapshots.takeReports(n, reports),
 		StaleWriteCount: n.staleWriteCount.Load(), RepairedBlockCount: n.repairedBlockCount.Load(),
 	}, nil
 }

@@ -163,7 +163,7 @@ func (p *pullReply) selectChunk(request *wire.Message, chunk uint32) bool {
 		}
 		return block >= request.FirstBlock && (len(known) == 0 || known[0].FirstBlock > block || known[0].Version.Less(version))
 	}
-	extents, err := p.segment.node.engine.ListSettled(p.segment.key, chunk)
+	extents, err := p.segment.node.engine.ListLayerSettled(p.segment.key, request.Body.Floor, chunk)
 	if err != nil {
 		p.message.Status, p.message.Body.Reason = wire.StatusUnavailable, err.Error()
 		return false

@@ -82,6 +82,7 @@ type transfer struct {
 	neededVersions []blockVersion
 	// unreadableChunks, if there are any, are all that the transfer pulls after the unsettled writes.
 	unreadableChunks []engine.UnreadableChunk
+	layers           layerPass
 }
 
 type step struct {
@@ -125,9 +126,13 @@ func (p *pair) isCurrent() bool { return p.segment.isMember() && p.segment.repai
 
 func (p *pair) newRequest(kind wire.Kind, firstBlock uint64) wire.Message {
 	s := p.segment
+	state := s.getState()
+	if s.isLearnerCopying() {
+		state.Watermark, state.Cuts = vdisk.Version{}, nil // Its earlier data may lack cuts.
+	}
 	return wire.Message{
 		Kind: kind, Disk: s.key.Disk, Segment: s.key.Index, ConfigVersion: s.config.Version,
-		FirstBlock: firstBlock, Context: p.context, Body: &wire.Body{State: s.getState()},
+		FirstBlock: firstBlock, Context: p.context, Body: &wire.Body{State: state},
 	}
 }
 
@@ -151,6 +156,12 @@ func (p *pair) mergeReply(reply *wire.Message) error {
 	state := reply.Body.State
 	if testhook.IsMutated(testhook.DropFenceCopy) {
 		state.Fence, state.Grants = 0, nil
+	}
+	if testhook.IsMutated(testhook.DropPeerCuts) && !p.isCopy {
+		state.Cuts = nil
+	}
+	if err := s.discardBlocksWithoutCuts(&state); err != nil {
+		return err
 	}
 	if err := s.mergeState(&state); err != nil {
 		return err
@@ -180,6 +191,7 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 	t.steps = t.steps[1:]
 	t.outstandingCount++
 	request := t.pair.newRequest(next.kind, next.firstBlock)
+	request.Body.Floor = t.layers.floor
 	switch body := request.Body; {
 	case t.pair.isFormer:
 		t.fillFormerRequest(&request)
@@ -199,7 +211,7 @@ func (t *transfer) takeRequest() (wire.Message, error) {
 	case next.endBlock > next.firstBlock:
 		request.BlockCount = uint32(next.endBlock - next.firstBlock)
 	default:
-		stored, _ := s.node.engine.ListSettled(s.key, getChunk(next.firstBlock)) // The peer sends whatever an error has left out.
+		stored, _ := s.node.engine.ListLayerSettled(s.key, t.layers.floor, getChunk(next.firstBlock)) // The peer sends whatever an error has left out.
 		body.Extents = s.describeIntact(stored)
 	}
 	return request, nil
@@ -216,6 +228,11 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	if err := t.pair.mergeReply(reply); err != nil {
 		return err
 	}
+	if t.pair.isCopy || t.pair.isVerifying || len(t.unreadableChunks) > 0 {
+		if err := s.dropCutsMissingFrom(&reply.Body.State); err != nil {
+			return err
+		}
+	}
 	if reply.Kind != wire.KindPullUnsettled || !testhook.IsMutated(testhook.DropUnsettledCopy) {
 		if err := s.applyExtents(t, reply); err != nil {
 			return err
@@ -226,13 +243,19 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	}
 	var next []step
 	if reply.Kind == wire.KindCompare {
-		if sent.firstBlock == 0 && sent.endBlock == 0 {
+		if sent.firstBlock == 0 && sent.endBlock == 0 && !t.layers.isPlanned {
 			t.watermark = reply.Body.State.Watermark
 			if !t.pair.pullsUnsettledFirst() && reply.Body.Limit != (vdisk.Version{}) {
 				next = append(next, step{kind: wire.KindPullUnsettled, limit: reply.Body.Limit})
 			}
+			if cuts := reply.Body.State.Cuts; len(cuts) > 0 {
+				t.layers.planLayers(cuts)
+				t.steps = next
+				t.advanceLayer()
+				return nil
+			}
 		}
-		next = append(next, t.pair.listNextSteps(reply)...)
+		next = append(next, t.pair.listNextSteps(t.layers.floor, reply)...)
 	}
 	if reply.Flags&wire.FlagMore != 0 {
 		sent.firstBlock, sent.cursor, sent.limit = reply.FirstBlock, reply.Body.Cursor, reply.Body.Limit
@@ -241,7 +264,7 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 		next = append(next, s.newRootComparison())
 	}
 	t.steps = slices.Insert(t.steps, 0, next...)
-	if !t.isDone() {
+	if t.advanceLayer(); !t.isDone() {
 		return nil
 	}
 	if s.lag.finishTransfer(t.missCount, t.watermark); len(s.listUnreadableChunks()) > 0 {

@@ -51,7 +51,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			if err != nil {
 				return err
 			}
-			if len(heartbeat.Segments) == 0 && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
+			if len(heartbeat.Segments)+len(heartbeat.Snapshots) == 0 && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
 				continue
 			}
 			d.fillHeartbeat(heartbeat)

@@ -41,6 +41,8 @@ type SegmentState struct {
 	Grants []vdisk.Grant
 	// LowestGrant is the lowest grant number that the replica has ever known.
 	LowestGrant uint32
+	// Cuts has those up to Watermark, in ascending order. SerializeFields omits them.
+	Cuts []vdisk.Cut
 }
 
 // GetSeal returns the current seal.
@@ -95,6 +97,8 @@ type Body struct {
 	// Cursor and Limit are the lowest and highest version of KindPullUnsettled.
 	Cursor vdisk.Version
 	Limit  vdisk.Version
+	// Floor selects, for KindCompare and KindPullSettled, the versions between the highest cut up to it and the next cut.
+	Floor vdisk.Version
 }
 
 // SerializeFields encodes or decodes the seal.

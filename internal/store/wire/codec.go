@@ -13,9 +13,9 @@ import (
 //	fixed header    see codeHeader
 //	sections        one byte that tells which of the following are present
 //	context slot    an index into the connection's table of contexts
-//	context         the definition of that slot
+//	context         the definition of that slot, then its cuts
 //	block table     a count, then a checksum (write) or an entry per block
-//	body
+//	body            then its cuts
 //	data            all remaining bytes
 //
 // The table of contexts makes the codec stateful: the frames of a connection
@@ -27,6 +27,8 @@ const (
 	sectionContext
 	sectionBlocks
 	sectionBody
+	sectionContextCuts
+	sectionBodyCuts
 
 	sectionsEnd
 )
@@ -84,7 +86,10 @@ func (e *Encoder) Encode(m *Message) (kind byte, header, data []byte) {
 	}
 	if m.Body != nil {
 		present |= sectionBody
-		m.Body.serializeFields(c)
+		if m.Body.serializeFields(c); m.Body.hasCutFields() {
+			present |= sectionBodyCuts
+			m.Body.serializeCutFields(c)
+		}
 	}
 	c.bytes[sectionsOffset] = byte(present)
 	if m.Data != nil {
@@ -106,7 +111,11 @@ func (e *Encoder) encodeContext(context *Context) sections {
 	e.slots[context], e.contexts[slot] = slot, context
 	CodeUint32(&e.coder, &slot)
 	context.serializeFields(&e.coder)
-	return sectionContextSlot | sectionContext
+	if len(context.Cuts) == 0 {
+		return sectionContextSlot | sectionContext
+	}
+	codeCuts(&e.coder, &context.Cuts)
+	return sectionContextSlot | sectionContext | sectionContextCuts
 }
 
 // allocateSlot grows the table only if none of its contexts is retired, so its size follows
@@ -157,14 +166,16 @@ func (d *Decoder) Decode(kind byte, payload []byte, m *Message) error {
 	var present sections
 	CodeEnum(c, &present, sectionsEnd)
 	if present&sectionContextSlot != 0 {
-		m.Context = d.decodeContext(present&sectionContext != 0)
+		m.Context = d.decodeContext(present&sectionContext != 0, present&sectionContextCuts != 0)
 	}
 	if present&sectionBlocks != 0 {
 		d.decodeBlocks(m)
 	}
 	if present&sectionBody != 0 {
 		m.Body = &Body{}
-		m.Body.serializeFields(c)
+		if m.Body.serializeFields(c); present&sectionBodyCuts != 0 {
+			m.Body.serializeCutFields(c)
+		}
 	}
 	if length := len(c.bytes); length > 0 && length != m.Blocks.Len()*vdisk.BlockBytes {
 		c.Fail(fmt.Errorf("%d bytes of data do not match %d blocks", length, m.Blocks.Len()))
@@ -183,7 +194,7 @@ func (d *Decoder) Decode(kind byte, payload []byte, m *Message) error {
 	return nil
 }
 
-func (d *Decoder) decodeContext(isDefinition bool) *Context {
+func (d *Decoder) decodeContext(isDefinition, hasCuts bool) *Context {
 	c := &d.coder
 	var slot uint32
 	CodeUint32(c, &slot)
@@ -196,7 +207,9 @@ func (d *Decoder) decodeContext(isDefinition bool) *Context {
 	}
 	if isDefinition {
 		d.contexts[slot] = &Context{}
-		d.contexts[slot].serializeFields(c)
+		if d.contexts[slot].serializeFields(c); hasCuts {
+			codeCuts(c, &d.contexts[slot].Cuts)
+		}
 	}
 	return d.contexts[slot]
 }

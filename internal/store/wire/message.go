@@ -70,6 +70,10 @@ const (
 	// FirstBlock up to Body.Limit. It may omit those in the request's Body.Extents.
 	KindPullUnsettled
 
+	// KindListChanges returns the blocks of the grant's snapshot, from FirstBlock on, whose version is above Body.Cursor: those
+	// with data in Body.Ranges, and the others in Body.Extents. The reply has the snapshot's cut in Body.Limit, and may have FlagMore.
+	KindListChanges
+
 	kindEnd
 )
 
@@ -77,7 +81,7 @@ var kindNames = [kindEnd]string{
 	KindPing: "ping", KindRegister: "register", KindQuery: "query", KindFence: "fence",
 	KindCollect: "collect", KindRead: "read", KindWrite: "write", KindZero: "zero",
 	KindWitness: "witness", KindCompare: "compare", KindPullSettled: "pull-settled",
-	KindPullUnsettled: "pull-unsettled",
+	KindPullUnsettled: "pull-unsettled", KindListChanges: "list-changes",
 }
 
 func (k Kind) String() string {
@@ -96,7 +100,7 @@ func (k Kind) IsWrite() bool { return k == KindWrite || k == KindZero }
 
 // IsFromHost reports whether hosts send the kind. These are the requests to
 // which injected storage latency applies.
-func (k Kind) IsFromHost() bool { return k >= KindRegister && k <= KindZero }
+func (k Kind) IsFromHost() bool { return k >= KindRegister && k <= KindZero || k == KindListChanges }
 
 // Status is the outcome of a request.
 type Status uint8
@@ -190,6 +194,8 @@ type Context struct {
 	// Config is the token of the segment's configuration.
 	Config []byte
 	Seal   Seal
+	// Cuts has every cut of a ready snapshot up to the watermark of the request, in ascending order.
+	Cuts []vdisk.Cut
 
 	isRetired atomic.Bool
 }

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
+)
+
+const (
+	// A replica that changes measures its snapshots again after measurementInterval,
+	// plus measurementDelayPerChunk for each chunk record of the previous measurement.
+	measurementInterval      = time.Second
+	measurementDelayPerChunk = time.Millisecond
+	// maxMeasuredChunkCount ends the measurements of one heartbeat, after about 10 ms.
+	maxMeasuredChunkCount = 1 << 15
+)
+
+// snapshotReporter tells the controller which cuts the replicas list, so that it repeats a deletion that one has missed.
+type snapshotReporter struct {
+	// replicas has those that have cuts, or whose last report had.
+	replicas []*reportedReplica
+	byKey    map[engine.SegmentKey]*reportedReplica
+	// nextPassTime is when the replicas are next visited.
+	nextPassTime time.Duration
+}
+
+type reportedReplica struct {
+	segment *segment
+	report  *nodepb.SnapshotReport
+	space   engine.RetainedSpace
+	// cuts and liveBytes are those at the measurement of space.
+	cuts                []vdisk.Cut
+	liveBytes           uint64
+	nextMeasurementTime time.Duration
+}
+
+// resetReports follows an admission, since a new leader has no report yet.
+func (r *snapshotReporter) resetReports(n *Node) {
+	*r = snapshotReporter{}
+	for _, s := range n.listSegments() {
+		r.watchReplica(s)
+	}
+}
+
+func (r *snapshotReporter) watchReplica(s *segment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if r.byKey[s.key] == nil && len(s.cuts.all) > 0 {
+		if r.byKey == nil {
+			r.byKey = map[engine.SegmentKey]*reportedReplica{}
+		}
+		r.byKey[s.key] = &reportedReplica{segment: s}
+		r.replicas = append(r.replicas, r.byKey[s.key])
+	}
+	if r.byKey[s.key] != nil {
+		r.nextPassTime = 0
+	}
+}
+
+// takeReports returns the reports that have changed. A change of a replica's cuts causes one of segmentReports.
+func (r *snapshotReporter) takeReports(n *Node, segmentReports []*nodepb.SegmentReport) (reports []*nodepb.SnapshotReport) {
+	for _, report := range segmentReports {
+		if s := n.findSegment(engine.SegmentKey{Disk: vdisk.ID(report.DiskId), Index: report.Index}); s != nil {
+			r.watchReplica(s)
+		}
+	}
+	now, chunkCount := n.config.Now(), 0
+	if now < r.nextPassTime {
+		return nil
+	}
+	r.nextPassTime = now + measurementInterval
+	r.replicas = slices.DeleteFunc(r.replicas, func(replica *reportedReplica) bool {
+		if !replica.updateReport(now, &chunkCount) {
+			return false
+		}
+		reports = append(reports, replica.report)
+		if len(replica.report.Snapshots) > 0 {
+			return false
+		}
+		delete(r.byKey, replica.segment.key)
+		return true
+	})
+	return reports
+}
+
+// updateReport returns whether the report has changed. It adds the work of a measurement to chunkCount.
+func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) bool {
+	s := r.segment
+	s.mutex.Lock()
+	cuts := s.cuts.all
+	if s.isDeleted {
+		cuts = nil
+	}
+	s.mutex.Unlock()
+	liveBytes := s.node.engine.GetLiveBytes(s.key)
+	if (liveBytes != r.liveBytes || !slices.Equal(cuts, r.cuts)) && now >= r.nextMeasurementTime && *chunkCount < maxMeasuredChunkCount {
+		r.space, r.cuts, r.liveBytes = s.node.engine.MeasureRetainedSpace(s.key), cuts, liveBytes
+		r.nextMeasurementTime = now + measurementInterval + time.Duration(r.space.ChunkCount)*measurementDelayPerChunk
+		*chunkCount += r.space.ChunkCount
+	}
+	previous := r.report
+	r.report = &nodepb.SnapshotReport{DiskId: uint64(s.key.Disk), Index: s.key.Index, RetainedBytes: r.space.TotalBytes}
+	for _, cut := range cuts {
+		r.report.Snapshots = append(r.report.Snapshots, &nodepb.SnapshotSpace{Id: uint64(cut.Snapshot), ExclusiveBytes: r.space.ExclusiveBytes[cut.Snapshot]})
+	}
+	return !proto.Equal(previous, r.report)
+}
+
+func (n *Node) applySnapshotDeletion(deletion *nodepb.DeleteSnapshots) error {
+	var snapshots []vdisk.SnapshotID
+	for _, id := range deletion.GetSnapshotIds() {
+		snapshots = append(snapshots, vdisk.SnapshotID(id))
+	}
+	return n.DeleteSnapshots(vdisk.ID(deletion.GetDiskId()), snapshots...)
+}
