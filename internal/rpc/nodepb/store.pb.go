@@ -10,6 +10,7 @@
 package nodepb
 
 import (
+	v1 "drainless/api/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -401,7 +402,9 @@ type StoreHeartbeat struct {
 	// The store nodes to which the round trip is long, while that to at least half of its peers is not.
 	SlowPeers []string `protobuf:"bytes,11,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
 	// The replicas whose snapshots have changed since the previous message. After each AdmitStore, all that have any.
-	Snapshots     []*SnapshotReport `protobuf:"bytes,60,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots []*SnapshotReport `protobuf:"bytes,60,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Every task that runs, and those that have ended since the previous message.
+	Tasks         []*TaskReport `protobuf:"bytes,61,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +523,13 @@ func (x *StoreHeartbeat) GetSnapshots() []*SnapshotReport {
 	return nil
 }
 
+func (x *StoreHeartbeat) GetTasks() []*TaskReport {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
 // SnapshotReport has the snapshots whose cut one replica has.
 type SnapshotReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -528,6 +538,8 @@ type SnapshotReport struct {
 	Snapshots []*SnapshotSpace       `protobuf:"bytes,3,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// What the deletion of all of them would free.
 	RetainedBytes uint64 `protobuf:"varint,4,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	// The rest of the replica's data.
+	CurrentBytes  uint64 `protobuf:"varint,5,opt,name=current_bytes,json=currentBytes,proto3" json:"current_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +602,13 @@ func (x *SnapshotReport) GetRetainedBytes() uint64 {
 	return 0
 }
 
+func (x *SnapshotReport) GetCurrentBytes() uint64 {
+	if x != nil {
+		return x.CurrentBytes
+	}
+	return 0
+}
+
 type SnapshotSpace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -643,6 +662,264 @@ func (x *SnapshotSpace) GetExclusiveBytes() uint64 {
 	return 0
 }
 
+// StartTask makes the node a client of disks that no VM uses. A task ends with its stream, or at the next AdmitStore.
+type StartTask struct {
+	state protoimpl.MessageState  `protogen:"open.v1"`
+	Id    uint64                  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Disks []*v1.GrantDiskResponse `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
+	// Types that are valid to be assigned to Work:
+	//
+	//	*StartTask_CutId
+	//	*StartTask_Copy
+	Work          isStartTask_Work `protobuf_oneof:"work"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartTask) Reset() {
+	*x = StartTask{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartTask) ProtoMessage() {}
+
+func (x *StartTask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartTask.ProtoReflect.Descriptor instead.
+func (*StartTask) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StartTask) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StartTask) GetDisks() []*v1.GrantDiskResponse {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+func (x *StartTask) GetWork() isStartTask_Work {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+func (x *StartTask) GetCutId() uint64 {
+	if x != nil {
+		if x, ok := x.Work.(*StartTask_CutId); ok {
+			return x.CutId
+		}
+	}
+	return 0
+}
+
+func (x *StartTask) GetCopy() *SnapshotCopy {
+	if x != nil {
+		if x, ok := x.Work.(*StartTask_Copy); ok {
+			return x.Copy
+		}
+	}
+	return nil
+}
+
+type isStartTask_Work interface {
+	isStartTask_Work()
+}
+
+type StartTask_CutId struct {
+	// Takes a cut with this id across the disks.
+	CutId uint64 `protobuf:"fixed64,3,opt,name=cut_id,json=cutId,proto3,oneof"`
+}
+
+type StartTask_Copy struct {
+	// Copies a snapshot to the only disk, which has nothing else.
+	Copy *SnapshotCopy `protobuf:"bytes,4,opt,name=copy,proto3,oneof"`
+}
+
+func (*StartTask_CutId) isStartTask_Work() {}
+
+func (*StartTask_Copy) isStartTask_Work() {}
+
+type SnapshotCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A signed vdisk.Grant of the snapshot, and the vdisk.SegmentConfig tokens of its disk.
+	Grant    []byte   `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	Segments [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	// A TaskReport.next_blocks, or empty.
+	NextBlocks    []uint64 `protobuf:"varint,3,rep,packed,name=next_blocks,json=nextBlocks,proto3" json:"next_blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotCopy) Reset() {
+	*x = SnapshotCopy{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotCopy) ProtoMessage() {}
+
+func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotCopy.ProtoReflect.Descriptor instead.
+func (*SnapshotCopy) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SnapshotCopy) GetGrant() []byte {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *SnapshotCopy) GetSegments() [][]byte {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *SnapshotCopy) GetNextBlocks() []uint64 {
+	if x != nil {
+		return x.NextBlocks
+	}
+	return nil
+}
+
+type TaskReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	HasEnded bool                   `protobuf:"varint,2,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	Error    string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// After the end: the store client's state of each disk that it has attached.
+	StoreStates [][]byte `protobuf:"bytes,4,rep,name=store_states,json=storeStates,proto3" json:"store_states,omitempty"`
+	// For each segment of a copy's source, the block before which it is durably copied.
+	NextBlocks []uint64 `protobuf:"varint,5,rep,packed,name=next_blocks,json=nextBlocks,proto3" json:"next_blocks,omitempty"`
+	// The part of the disk that is done, and the data that this task has written.
+	DoneBytes     uint64 `protobuf:"varint,6,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`
+	DataBytes     uint64 `protobuf:"varint,7,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskReport) Reset() {
+	*x = TaskReport{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskReport) ProtoMessage() {}
+
+func (x *TaskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
+func (*TaskReport) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TaskReport) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TaskReport) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
+func (x *TaskReport) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *TaskReport) GetStoreStates() [][]byte {
+	if x != nil {
+		return x.StoreStates
+	}
+	return nil
+}
+
+func (x *TaskReport) GetNextBlocks() []uint64 {
+	if x != nil {
+		return x.NextBlocks
+	}
+	return nil
+}
+
+func (x *TaskReport) GetDoneBytes() uint64 {
+	if x != nil {
+		return x.DoneBytes
+	}
+	return 0
+}
+
+func (x *TaskReport) GetDataBytes() uint64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
+}
+
 type DeleteSnapshots struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
@@ -653,7 +930,7 @@ type DeleteSnapshots struct {
 
 func (x *DeleteSnapshots) Reset() {
 	*x = DeleteSnapshots{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +942,7 @@ func (x *DeleteSnapshots) String() string {
 func (*DeleteSnapshots) ProtoMessage() {}
 
 func (x *DeleteSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +955,7 @@ func (x *DeleteSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshots.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshots) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteSnapshots) GetDiskId() uint64 {
@@ -748,7 +1025,7 @@ type SegmentReport struct {
 
 func (x *SegmentReport) Reset() {
 	*x = SegmentReport{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +1037,7 @@ func (x *SegmentReport) String() string {
 func (*SegmentReport) ProtoMessage() {}
 
 func (x *SegmentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +1050,7 @@ func (x *SegmentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReport.ProtoReflect.Descriptor instead.
 func (*SegmentReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SegmentReport) GetDiskId() uint64 {
@@ -960,7 +1237,7 @@ type SegmentDescription struct {
 
 func (x *SegmentDescription) Reset() {
 	*x = SegmentDescription{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1249,7 @@ func (x *SegmentDescription) String() string {
 func (*SegmentDescription) ProtoMessage() {}
 
 func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1262,7 @@ func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDescription.ProtoReflect.Descriptor instead.
 func (*SegmentDescription) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SegmentDescription) GetRequestId() uint64 {
@@ -1063,7 +1340,7 @@ type KnownGrant struct {
 
 func (x *KnownGrant) Reset() {
 	*x = KnownGrant{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1352,7 @@ func (x *KnownGrant) String() string {
 func (*KnownGrant) ProtoMessage() {}
 
 func (x *KnownGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1365,7 @@ func (x *KnownGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownGrant.ProtoReflect.Descriptor instead.
 func (*KnownGrant) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KnownGrant) GetNumber() uint32 {
@@ -1125,6 +1402,8 @@ type StoreCommand struct {
 	//	*StoreCommand_Describe
 	//	*StoreCommand_SearchFormerReplicas
 	//	*StoreCommand_DeleteSnapshots
+	//	*StoreCommand_StartTask
+	//	*StoreCommand_CancelTask
 	Body isStoreCommand_Body `protobuf_oneof:"body"`
 	// The leader's term. The node ends the stream at a lower one than it has had, unless that is zero.
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
@@ -1132,13 +1411,15 @@ type StoreCommand struct {
 	CommittedPosition *LogPosition `protobuf:"bytes,50,opt,name=committed_position,json=committedPosition,proto3" json:"committed_position,omitempty"`
 	// Only for a node whose stream has offered that, and without a body.
 	PositionToSave *LogPosition `protobuf:"bytes,51,opt,name=position_to_save,json=positionToSave,proto3" json:"position_to_save,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Beside committed_position: the digest of the controller's revocations.
+	RevocationDigest uint64 `protobuf:"fixed64,52,opt,name=revocation_digest,json=revocationDigest,proto3" json:"revocation_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreCommand) Reset() {
 	*x = StoreCommand{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1431,7 @@ func (x *StoreCommand) String() string {
 func (*StoreCommand) ProtoMessage() {}
 
 func (x *StoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1444,7 @@ func (x *StoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommand.ProtoReflect.Descriptor instead.
 func (*StoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreCommand) GetBody() isStoreCommand_Body {
@@ -1254,6 +1535,24 @@ func (x *StoreCommand) GetDeleteSnapshots() *DeleteSnapshots {
 	return nil
 }
 
+func (x *StoreCommand) GetStartTask() *StartTask {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_StartTask); ok {
+			return x.StartTask
+		}
+	}
+	return nil
+}
+
+func (x *StoreCommand) GetCancelTask() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_CancelTask); ok {
+			return x.CancelTask
+		}
+	}
+	return 0
+}
+
 func (x *StoreCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1273,6 +1572,13 @@ func (x *StoreCommand) GetPositionToSave() *LogPosition {
 		return x.PositionToSave
 	}
 	return nil
+}
+
+func (x *StoreCommand) GetRevocationDigest() uint64 {
+	if x != nil {
+		return x.RevocationDigest
+	}
+	return 0
 }
 
 type isStoreCommand_Body interface {
@@ -1315,6 +1621,15 @@ type StoreCommand_DeleteSnapshots struct {
 	DeleteSnapshots *DeleteSnapshots `protobuf:"bytes,60,opt,name=delete_snapshots,json=deleteSnapshots,proto3,oneof"`
 }
 
+type StoreCommand_StartTask struct {
+	StartTask *StartTask `protobuf:"bytes,61,opt,name=start_task,json=startTask,proto3,oneof"`
+}
+
+type StoreCommand_CancelTask struct {
+	// A StartTask.id.
+	CancelTask uint64 `protobuf:"fixed64,62,opt,name=cancel_task,json=cancelTask,proto3,oneof"`
+}
+
 func (*StoreCommand_Admit) isStoreCommand_Body() {}
 
 func (*StoreCommand_Install) isStoreCommand_Body() {}
@@ -1332,6 +1647,10 @@ func (*StoreCommand_Describe) isStoreCommand_Body() {}
 func (*StoreCommand_SearchFormerReplicas) isStoreCommand_Body() {}
 
 func (*StoreCommand_DeleteSnapshots) isStoreCommand_Body() {}
+
+func (*StoreCommand_StartTask) isStoreCommand_Body() {}
+
+func (*StoreCommand_CancelTask) isStoreCommand_Body() {}
 
 // AdmitStore answers Hello.
 type AdmitStore struct {
@@ -1353,7 +1672,7 @@ type AdmitStore struct {
 
 func (x *AdmitStore) Reset() {
 	*x = AdmitStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1684,7 @@ func (x *AdmitStore) String() string {
 func (*AdmitStore) ProtoMessage() {}
 
 func (x *AdmitStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1697,7 @@ func (x *AdmitStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitStore.ProtoReflect.Descriptor instead.
 func (*AdmitStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdmitStore) GetIsRolledBack() bool {
@@ -1427,7 +1746,7 @@ type SegmentVersion struct {
 
 func (x *SegmentVersion) Reset() {
 	*x = SegmentVersion{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1758,7 @@ func (x *SegmentVersion) String() string {
 func (*SegmentVersion) ProtoMessage() {}
 
 func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1771,7 @@ func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentVersion.ProtoReflect.Descriptor instead.
 func (*SegmentVersion) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SegmentVersion) GetDiskId() uint64 {
@@ -1486,7 +1805,7 @@ type SearchFormerReplicas struct {
 
 func (x *SearchFormerReplicas) Reset() {
 	*x = SearchFormerReplicas{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1817,7 @@ func (x *SearchFormerReplicas) String() string {
 func (*SearchFormerReplicas) ProtoMessage() {}
 
 func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1830,7 @@ func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchFormerReplicas.ProtoReflect.Descriptor instead.
 func (*SearchFormerReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SearchFormerReplicas) GetSets() []*FormerReplicaSet {
@@ -1535,7 +1854,7 @@ type FormerReplicaSet struct {
 
 func (x *FormerReplicaSet) Reset() {
 	*x = FormerReplicaSet{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1866,7 @@ func (x *FormerReplicaSet) String() string {
 func (*FormerReplicaSet) ProtoMessage() {}
 
 func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1879,7 @@ func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplicaSet.ProtoReflect.Descriptor instead.
 func (*FormerReplicaSet) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FormerReplicaSet) GetDiskId() uint64 {
@@ -1611,7 +1930,7 @@ type FormerReplica struct {
 
 func (x *FormerReplica) Reset() {
 	*x = FormerReplica{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1942,7 @@ func (x *FormerReplica) String() string {
 func (*FormerReplica) ProtoMessage() {}
 
 func (x *FormerReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1955,7 @@ func (x *FormerReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplica.ProtoReflect.Descriptor instead.
 func (*FormerReplica) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FormerReplica) GetStore() string {
@@ -1672,7 +1991,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +2003,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +2016,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -1716,7 +2035,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +2047,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +2060,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -1762,7 +2081,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +2093,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2106,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -1808,7 +2127,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +2139,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2152,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -1857,7 +2176,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2188,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2201,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -1916,7 +2235,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2247,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2260,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -1970,7 +2289,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2301,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2314,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -2052,7 +2371,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2383,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2396,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -2115,7 +2434,7 @@ type DescribeSegments struct {
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2446,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2459,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -2168,7 +2487,7 @@ var File_internal_rpc_nodepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/rpc/nodepb/store.proto\x12\fdrainless.v1\x1a internal/rpc/nodepb/origin.proto\"\xca\x01\n" +
+	"\x1finternal/rpc/nodepb/store.proto\x12\fdrainless.v1\x1a\x11api/v1/disk.proto\x1a internal/rpc/nodepb/origin.proto\"\xca\x01\n" +
 	"\fStoreMessage\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.drainless.v1.StoreHelloH\x00R\x05hello\x12<\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1c.drainless.v1.StoreHeartbeatH\x00R\theartbeat\x12B\n" +
@@ -2198,7 +2517,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\x8b\x04\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xbb\x04\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -2217,16 +2536,41 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeers\x12:\n" +
-	"\tsnapshots\x18< \x03(\v2\x1c.drainless.v1.SnapshotReportR\tsnapshotsB\r\n" +
-	"\v_live_bytes\"\xa1\x01\n" +
+	"\tsnapshots\x18< \x03(\v2\x1c.drainless.v1.SnapshotReportR\tsnapshots\x12.\n" +
+	"\x05tasks\x18= \x03(\v2\x18.drainless.v1.TaskReportR\x05tasksB\r\n" +
+	"\v_live_bytes\"\xc6\x01\n" +
 	"\x0eSnapshotReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x129\n" +
 	"\tsnapshots\x18\x03 \x03(\v2\x1b.drainless.v1.SnapshotSpaceR\tsnapshots\x12%\n" +
-	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\"H\n" +
+	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\x12#\n" +
+	"\rcurrent_bytes\x18\x05 \x01(\x04R\fcurrentBytes\"H\n" +
 	"\rSnapshotSpace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
-	"\x0fexclusive_bytes\x18\x02 \x01(\x04R\x0eexclusiveBytes\"M\n" +
+	"\x0fexclusive_bytes\x18\x02 \x01(\x04R\x0eexclusiveBytes\"\xa5\x01\n" +
+	"\tStartTask\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
+	"\x05disks\x18\x02 \x03(\v2\x1f.drainless.v1.GrantDiskResponseR\x05disks\x12\x17\n" +
+	"\x06cut_id\x18\x03 \x01(\x06H\x00R\x05cutId\x120\n" +
+	"\x04copy\x18\x04 \x01(\v2\x1a.drainless.v1.SnapshotCopyH\x00R\x04copyB\x06\n" +
+	"\x04work\"a\n" +
+	"\fSnapshotCopy\x12\x14\n" +
+	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
+	"\bsegments\x18\x02 \x03(\fR\bsegments\x12\x1f\n" +
+	"\vnext_blocks\x18\x03 \x03(\x04R\n" +
+	"nextBlocks\"\xd1\x01\n" +
+	"\n" +
+	"TaskReport\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
+	"\thas_ended\x18\x02 \x01(\bR\bhasEnded\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12!\n" +
+	"\fstore_states\x18\x04 \x03(\fR\vstoreStates\x12\x1f\n" +
+	"\vnext_blocks\x18\x05 \x03(\x04R\n" +
+	"nextBlocks\x12\x1d\n" +
+	"\n" +
+	"done_bytes\x18\x06 \x01(\x04R\tdoneBytes\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\a \x01(\x04R\tdataBytes\"M\n" +
 	"\x0fDeleteSnapshots\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12!\n" +
 	"\fsnapshot_ids\x18\x02 \x03(\x06R\vsnapshotIds\"\xd2\a\n" +
@@ -2271,7 +2615,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xf9\x05\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\x83\a\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -2281,10 +2625,15 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x0erelease_owners\x18\x06 \x01(\v2\x1b.drainless.v1.ReleaseOwnersH\x00R\rreleaseOwners\x12<\n" +
 	"\bdescribe\x18\a \x01(\v2\x1e.drainless.v1.DescribeSegmentsH\x00R\bdescribe\x12Z\n" +
 	"\x16search_former_replicas\x18\f \x01(\v2\".drainless.v1.SearchFormerReplicasH\x00R\x14searchFormerReplicas\x12J\n" +
-	"\x10delete_snapshots\x18< \x01(\v2\x1d.drainless.v1.DeleteSnapshotsH\x00R\x0fdeleteSnapshots\x12\x12\n" +
+	"\x10delete_snapshots\x18< \x01(\v2\x1d.drainless.v1.DeleteSnapshotsH\x00R\x0fdeleteSnapshots\x128\n" +
+	"\n" +
+	"start_task\x18= \x01(\v2\x17.drainless.v1.StartTaskH\x00R\tstartTask\x12!\n" +
+	"\vcancel_task\x18> \x01(\x06H\x00R\n" +
+	"cancelTask\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12C\n" +
-	"\x10position_to_save\x183 \x01(\v2\x19.drainless.v1.LogPositionR\x0epositionToSaveB\x06\n" +
+	"\x10position_to_save\x183 \x01(\v2\x19.drainless.v1.LogPositionR\x0epositionToSave\x12+\n" +
+	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigestB\x06\n" +
 	"\x04body\"\x94\x02\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
@@ -2355,7 +2704,7 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreMessage)(nil),         // 0: drainless.v1.StoreMessage
 	(*StorePosition)(nil),        // 1: drainless.v1.StorePosition
@@ -2364,68 +2713,76 @@ var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreHeartbeat)(nil),       // 4: drainless.v1.StoreHeartbeat
 	(*SnapshotReport)(nil),       // 5: drainless.v1.SnapshotReport
 	(*SnapshotSpace)(nil),        // 6: drainless.v1.SnapshotSpace
-	(*DeleteSnapshots)(nil),      // 7: drainless.v1.DeleteSnapshots
-	(*SegmentReport)(nil),        // 8: drainless.v1.SegmentReport
-	(*SegmentDescription)(nil),   // 9: drainless.v1.SegmentDescription
-	(*KnownGrant)(nil),           // 10: drainless.v1.KnownGrant
-	(*StoreCommand)(nil),         // 11: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),           // 12: drainless.v1.AdmitStore
-	(*SegmentVersion)(nil),       // 13: drainless.v1.SegmentVersion
-	(*SearchFormerReplicas)(nil), // 14: drainless.v1.SearchFormerReplicas
-	(*FormerReplicaSet)(nil),     // 15: drainless.v1.FormerReplicaSet
-	(*FormerReplica)(nil),        // 16: drainless.v1.FormerReplica
-	(*InstallSegments)(nil),      // 17: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),          // 18: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),          // 19: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),    // 20: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),    // 21: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),        // 22: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),         // 23: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),    // 24: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),     // 25: drainless.v1.DescribeSegments
-	(*LogPosition)(nil),          // 26: drainless.v1.LogPosition
-	(*Origin)(nil),               // 27: drainless.v1.Origin
+	(*StartTask)(nil),            // 7: drainless.v1.StartTask
+	(*SnapshotCopy)(nil),         // 8: drainless.v1.SnapshotCopy
+	(*TaskReport)(nil),           // 9: drainless.v1.TaskReport
+	(*DeleteSnapshots)(nil),      // 10: drainless.v1.DeleteSnapshots
+	(*SegmentReport)(nil),        // 11: drainless.v1.SegmentReport
+	(*SegmentDescription)(nil),   // 12: drainless.v1.SegmentDescription
+	(*KnownGrant)(nil),           // 13: drainless.v1.KnownGrant
+	(*StoreCommand)(nil),         // 14: drainless.v1.StoreCommand
+	(*AdmitStore)(nil),           // 15: drainless.v1.AdmitStore
+	(*SegmentVersion)(nil),       // 16: drainless.v1.SegmentVersion
+	(*SearchFormerReplicas)(nil), // 17: drainless.v1.SearchFormerReplicas
+	(*FormerReplicaSet)(nil),     // 18: drainless.v1.FormerReplicaSet
+	(*FormerReplica)(nil),        // 19: drainless.v1.FormerReplica
+	(*InstallSegments)(nil),      // 20: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),          // 21: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),          // 22: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),    // 23: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),    // 24: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),        // 25: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),         // 26: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),    // 27: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),     // 28: drainless.v1.DescribeSegments
+	(*LogPosition)(nil),          // 29: drainless.v1.LogPosition
+	(*Origin)(nil),               // 30: drainless.v1.Origin
+	(*v1.GrantDiskResponse)(nil), // 31: drainless.v1.GrantDiskResponse
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
 	4,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
-	26, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
+	29, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
 	1,  // 3: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
 	1,  // 4: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
-	8,  // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
+	11, // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 6: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	27, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	30, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
 	1,  // 8: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	8,  // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
+	11, // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
 	5,  // 10: drainless.v1.StoreHeartbeat.snapshots:type_name -> drainless.v1.SnapshotReport
-	6,  // 11: drainless.v1.SnapshotReport.snapshots:type_name -> drainless.v1.SnapshotSpace
-	9,  // 12: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
-	10, // 13: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
-	12, // 14: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	17, // 15: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	18, // 16: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	19, // 17: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	20, // 18: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	22, // 19: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	25, // 20: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	14, // 21: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
-	7,  // 22: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
-	26, // 23: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
-	26, // 24: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
-	13, // 25: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
-	15, // 26: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	16, // 27: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	21, // 28: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	23, // 29: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	24, // 30: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	24, // 31: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	0,  // 32: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	11, // 33: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	33, // [33:34] is the sub-list for method output_type
-	32, // [32:33] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	9,  // 11: drainless.v1.StoreHeartbeat.tasks:type_name -> drainless.v1.TaskReport
+	6,  // 12: drainless.v1.SnapshotReport.snapshots:type_name -> drainless.v1.SnapshotSpace
+	31, // 13: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
+	8,  // 14: drainless.v1.StartTask.copy:type_name -> drainless.v1.SnapshotCopy
+	12, // 15: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
+	13, // 16: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
+	15, // 17: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	20, // 18: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	21, // 19: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	22, // 20: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	23, // 21: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	25, // 22: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	28, // 23: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	17, // 24: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	10, // 25: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
+	7,  // 26: drainless.v1.StoreCommand.start_task:type_name -> drainless.v1.StartTask
+	29, // 27: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	29, // 28: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
+	16, // 29: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	18, // 30: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	19, // 31: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	24, // 32: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	26, // 33: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	27, // 34: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	27, // 35: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	0,  // 36: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	14, // 37: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	37, // [37:38] is the sub-list for method output_type
+	36, // [36:37] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -2440,7 +2797,11 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreMessage_SavedPosition)(nil),
 	}
 	file_internal_rpc_nodepb_store_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_rpc_nodepb_store_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_rpc_nodepb_store_proto_msgTypes[7].OneofWrappers = []any{
+		(*StartTask_CutId)(nil),
+		(*StartTask_Copy)(nil),
+	}
+	file_internal_rpc_nodepb_store_proto_msgTypes[14].OneofWrappers = []any{
 		(*StoreCommand_Admit)(nil),
 		(*StoreCommand_Install)(nil),
 		(*StoreCommand_Delete)(nil),
@@ -2450,6 +2811,8 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreCommand_Describe)(nil),
 		(*StoreCommand_SearchFormerReplicas)(nil),
 		(*StoreCommand_DeleteSnapshots)(nil),
+		(*StoreCommand_StartTask)(nil),
+		(*StoreCommand_CancelTask)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2457,7 +2820,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

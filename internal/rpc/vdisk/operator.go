@@ -24,3 +24,6 @@ func (g Grant) IsStopMark() bool { return g.Host == operatorPrefix }
 // IncompleteStartCount is the start count of an operator's fence that marks a disk with only a part of an
 // image. A copy of such a disk begins at that count, and a further start removes the mark.
 const IncompleteStartCount = 2
+
+// GetWorkerName returns the name under which a store node acts as an operator, in the controller's tasks. No certificate has it.
+func GetWorkerName(storeName string) string { return "store:" + storeName }

@@ -58,7 +58,11 @@ func (s *session) addListedCuts(seg *segment, slot int, reply *wire.Message) {
 			l.listed = append(l.listed, cut)
 		}
 	}
-	if l.answered.add(slot); !seg.isQuorum(l.answered) && !testhook.IsMutated(testhook.SkipCutLearning) && !(l.isLearned && testhook.IsMutated(testhook.ConfirmCutOnOneReply)) {
+	mutation := testhook.SkipCutLearning
+	if l.isLearned {
+		mutation = testhook.ConfirmCutOnOneReply
+	}
+	if l.answered.add(slot); !seg.isQuorum(l.answered) && !testhook.IsMutated(mutation) {
 		return
 	}
 	slices.SortFunc(l.listed, vdisk.Cut.Compare)

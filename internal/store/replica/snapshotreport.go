@@ -104,7 +104,7 @@ func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) bool 
 		*chunkCount += r.space.ChunkCount
 	}
 	previous := r.report
-	r.report = &nodepb.SnapshotReport{DiskId: uint64(s.key.Disk), Index: s.key.Index, RetainedBytes: r.space.TotalBytes}
+	r.report = &nodepb.SnapshotReport{DiskId: uint64(s.key.Disk), Index: s.key.Index, RetainedBytes: r.space.TotalBytes, CurrentBytes: r.liveBytes - min(r.liveBytes, r.space.TotalBytes)}
 	for _, cut := range cuts {
 		r.report.Snapshots = append(r.report.Snapshots, &nodepb.SnapshotSpace{Id: uint64(cut.Snapshot), ExclusiveBytes: r.space.ExclusiveBytes[cut.Snapshot]})
 	}

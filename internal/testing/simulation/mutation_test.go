@@ -146,6 +146,9 @@ func listMutations(t *testing.T) []testhook.Mutation {
 	require.NoError(t, err)
 	var mutations []testhook.Mutation
 	for _, path := range paths {
+		if filepath.Base(path) == "snapshot.go" {
+			continue // This simulation takes no snapshot. Package storetest detects those mutations.
+		}
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, match := range regexp.MustCompile(`\sMutation = "(.+)"`).FindAllSubmatch(source, -1) {
