@@ -94,7 +94,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.MaxRebuilds, "max-rebuilds", DefaultMaxRebuilds, "replicas that move to one store node at once")
 	flags.IntVar(&c.MigrationHistory, "migration-history", DefaultMigrationHistory, "finished migration attempts to keep")
 	flags.IntVar(&c.MaxMigrations, "max-migrations", DefaultMaxMigrations, "attempts open at once over all drains and waves")
-	flags.DurationVar(&c.AttemptTimeout, "attempt-timeout", DefaultAttemptTimeout, "cancel an attempt that has not reached its pause after this long")
+	flags.DurationVar(&c.AttemptTimeout, "attempt-timeout", DefaultAttemptTimeout, "cancel an attempt that has not reached its pause after this long, unless its pre-copy advances")
 }
 
 // applyDefaults fills the zero settings and validates the result.

@@ -168,8 +168,6 @@ func (c *Core) ResolveMigration(request *apiv1.ResolveMigrationRequest) (Query[*
 func (c *Core) buildMigrationView(a *attempt) *apiv1.Migration {
 	view := proto.CloneOf(a.Migration)
 	view.Reason, view.Remedy = c.explainAttempt(a)
-	if a.State == migrationInProgress && a.source != nil && a.source.reports[a.VmId].GetOutgoingAttemptId() == a.Id {
-		view.Progress = a.source.reports[a.VmId].OutgoingProgress
-	}
+	view.Progress = a.getProgress()
 	return view
 }

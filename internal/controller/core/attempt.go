@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"drainless/internal/controller/core/attempts"
 	"drainless/internal/controller/core/calls"
 
 	"drainless/internal/controller/core/text"
@@ -266,9 +267,17 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 	return c.clock.IsDeadlineReached(deadline)
 }
 
-// hasTimedOut reports whether an attempt has been open for Config.AttemptTimeout.
+// hasTimedOut reports whether an attempt has been open for Config.AttemptTimeout, and its pre-copy does not advance.
 func (c *Core) hasTimedOut(a *attempt) bool {
-	return c.config.AttemptTimeout > 0 && c.clock.IsDeadlineReached(c.getAttemptDeadline(a))
+	return c.config.AttemptTimeout > 0 && c.clock.IsDeadlineReached(c.getAttemptDeadline(a)) && !attempts.IsAdvancing(a.getProgress())
+}
+
+// getProgress returns nil unless the source reports the attempt's pre-copy.
+func (a *attempt) getProgress() *apiv1.PrecopyProgress {
+	if a.State != migrationInProgress || a.source == nil || a.source.reports[a.VmId].GetOutgoingAttemptId() != a.Id {
+		return nil
+	}
+	return a.source.reports[a.VmId].OutgoingProgress
 }
 
 func (c *Core) getAttemptDeadline(a *attempt) time.Time {
