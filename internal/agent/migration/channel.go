@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -31,6 +31,8 @@ const (
 	minChannelMemoryBytes = 256 << 20
 	memoryBytesPerChannel = 128 << 20
 	channelUnsentBytes    = 1 << 20
+	// A yield after every chunk moves the goroutine away from its buffers in the CPU's cache.
+	channelYieldInterval = 4 * time.Millisecond
 )
 
 // GetChannelCount returns the connections that a guest's migration may open besides its stream.
@@ -69,7 +71,9 @@ type outgoingChannel struct {
 	link           *outgoingLink
 	paced          *pacer.Connection
 	recordProgress func()
-	encodedFrame   []byte
+	yielding       rate.Sometimes
+	header         []byte
+	parts          [][]byte
 	// reader is nil until the preamble has arrived.
 	reader *frame.Reader
 }
@@ -92,7 +96,7 @@ func (l *outgoingLink) OpenChannels() ([]vmm.Channel, error) {
 }
 
 func (l *outgoingLink) openChannel() (*outgoingChannel, error) {
-	c := &outgoingChannel{link: l}
+	c := &outgoingChannel{link: l, yielding: rate.Sometimes{Interval: channelYieldInterval}}
 	dialer := l.endpoint.config.Transport.WithUnsentLimit(channelUnsentBytes).WithSocketControl(func(_, _ string, socket syscall.RawConn) (err error) {
 		c.paced = l.flow.AddSocket(socket)
 		// The pacer keeps the link's queue short, and BBR's own pacing costs CPU time. Any process may select Reno.
@@ -112,13 +116,13 @@ func (l *outgoingLink) openChannel() (*outgoingChannel, error) {
 }
 
 func (c *outgoingChannel) SendChunk(parts ...[]byte) error {
-	return c.link.sendPaced(c.paced, sumLengths(parts), true, func() error {
-		c.encodedFrame = frame.Append(c.encodedFrame[:0], frameChunk, parts...)
+	defer c.yielding.Do(processors.Yield)
+	chunkBytes := sumLengths(parts)
+	return c.link.sendPaced(c.paced, chunkBytes, true, func() error {
+		c.header = frame.AppendHeader(c.header[:0], frameChunk, chunkBytes)
+		c.parts = append(append(c.parts[:0], c.header), parts...)
 		c.recordProgress()
-		return c.useWriter(func() error {
-			_, err := c.conn.Write(c.encodedFrame)
-			return err
-		})
+		return c.useWriter(func() error { return c.conn.WriteParts(c.parts) })
 	})
 }
 
@@ -168,26 +172,45 @@ func (s *stream) serveChannel(join []byte, reader *frame.Reader) error {
 	s.unproven.release()
 	recordProgress := owner.attachChannel(s)
 	var loadErr error
+	yielding, payload := rate.Sometimes{Interval: channelYieldInterval}, &payloadReader{LimitedReader: io.LimitedReader{R: reader}}
 	for err = s.conn.SetReadDeadline(time.Time{}); err == nil; {
-		kind, chunk, readErr := reader.Next()
+		kind, payloadBytes, readErr := reader.NextHeader()
+		payload.N = int64(payloadBytes)
 		switch {
 		case readErr != nil:
 			return readErr
 		case loadErr != nil: // The source reads the reason on its stream, and must not see a reset first.
-		case kind == frameSync:
+			_, err = io.Copy(io.Discard, payload)
+		case kind == frameSync && payloadBytes == 0:
 			err = s.writeFrame(frameSynced, true)
-		case kind == frameChunk:
+		case kind == frameChunk && payloadBytes <= maxFrameBytes:
 			s.endpoint.config.Pauses.WaitForPausesUntil(owner.yieldCtx.Done())
-			if loadErr = incoming.LoadChunk(chunk); loadErr != nil {
+			if loadErr = incoming.ReadChunk(payload, payloadBytes); payload.connectionErr != nil {
+				return payload.connectionErr
+			} else if loadErr != nil {
 				owner.updateVM(func(machine *handoff.Machine) { machine.FailIncoming(owner.key.attemptID, loadErr) })
+				_, err = io.Copy(io.Discard, payload)
 			}
 			recordProgress()
-			processors.Yield()
+			yielding.Do(processors.Yield)
 		default:
-			err = errors.New("a channel carries only memory")
+			err = fmt.Errorf("a channel has a frame of kind %d with %d bytes, expected only memory", kind, payloadBytes)
 		}
 	}
 	return err
+}
+
+// payloadReader reads one frame's payload, and separates the end of the connection from an invalid chunk.
+type payloadReader struct {
+	io.LimitedReader
+	connectionErr error
+}
+
+func (r *payloadReader) Read(destination []byte) (count int, err error) {
+	if count, err = r.LimitedReader.Read(destination); r.N > 0 {
+		r.connectionErr = err
+	}
+	return count, err
 }
 
 // countedChannel is a channel as a Transfer gives it to the driver.

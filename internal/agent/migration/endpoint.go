@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -32,12 +33,14 @@ type VM interface {
 	UpdateAndContinue(change func(*handoff.Machine))
 }
 
-// Incoming is a handoff.Copy that a Prepare has created. LoadChunk and
+// Incoming is a handoff.Copy that a Prepare has created. LoadChunk, ReadChunk and
 // AcceptCompletions may block, and the other methods are for callbacks.
 type Incoming interface {
 	// NotifyLaunched runs work once the VMM can take chunks.
 	NotifyLaunched(work func() error)
 	LoadChunk(chunk []byte) error
+	// ReadChunk is LoadChunk for a chunk of sizeBytes in source. After an error it may leave a part unread.
+	ReadChunk(source io.Reader, sizeBytes int) error
 	// ConfirmQuorum is for work, and does not wait for the store. Its channel receives nil once
 	// a quorum of every segment has answered recently, or the error of the probe.
 	ConfirmQuorum() <-chan error

@@ -131,6 +131,9 @@ func (l *outgoingLink) SendBulk(send func() error) error {
 }
 
 func (l *outgoingLink) SendChunk(parts ...[]byte) error {
+	if l.precopyCtx.Err() == nil {
+		defer processors.Yield()
+	}
 	return l.sendPaced(l.paced, sumLengths(parts), l.isInBulk, func() error { return l.writeFrame(frameChunk, false, parts...) })
 }
 
@@ -148,7 +151,6 @@ func (l *outgoingLink) sendPaced(connection *pacer.Connection, byteCount int, is
 		// It would fill the link's queue ahead of other VMs' last messages.
 		l.endpoint.config.Pauses.WaitForPausesUntil(l.yieldCtx.Done())
 	}
-	defer processors.Yield()
 	if byteCount >= minPacedBytes {
 		connection.BeginWrite(l.yieldCtx, byteCount)
 		defer connection.EndWrite()

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -14,6 +15,8 @@ import (
 )
 
 type pipeConn struct{ net.Conn }
+
+func (pipeConn) WriteParts([][]byte) error { return errors.ErrUnsupported }
 
 func (pipeConn) PeerCertificate() pki.CertificateID { return pki.CertificateID{} }
 

@@ -25,6 +25,8 @@ const handshakeTimeout = 20 * time.Second
 // repeated after a timeout.
 type Conn interface {
 	net.Conn
+	// WriteParts is Write for the concatenation of parts, which saves a copy of the large ones.
+	WriteParts(parts [][]byte) error
 	// Peer returns the verified identity of the other side.
 	Peer() pki.Identity
 	// PeerCertificate returns the id of the other side's certificate.

@@ -3,6 +3,7 @@ package fault
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -24,6 +25,8 @@ const senderName = "host-0"
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 type pipeConn struct{ net.Conn }
+
+func (pipeConn) WriteParts([][]byte) error { return errors.ErrUnsupported }
 
 func (pipeConn) PeerCertificate() pki.CertificateID { return pki.CertificateID{} }
 

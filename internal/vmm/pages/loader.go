@@ -1,9 +1,12 @@
 package pages
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"sync/atomic"
 
+	"drainless/internal/platform/buffer"
 	"drainless/internal/platform/hugepage"
 	"drainless/internal/virtio/guestmem"
 )
@@ -23,19 +26,33 @@ func NewLoader(memory []byte) *Loader {
 }
 
 // Load applies a chunk without its SenderConfig.Prefix. An invalid one modifies nothing.
-func (l *Loader) Load(chunk []byte) error {
-	if len(chunk) < headerBytes {
-		return fmt.Errorf("page chunk has %d bytes, expected at least %d", len(chunk), headerBytes)
+func (l *Loader) Load(chunk []byte) error { return l.ReadChunk(bytes.NewReader(chunk), len(chunk)) }
+
+// ReadChunk is Load for a chunk of sizeBytes in source, and reads its pages straight into memory.
+// After an error of source, some of them have changed.
+func (l *Loader) ReadChunk(source io.Reader, sizeBytes int) error {
+	if sizeBytes < headerBytes {
+		return fmt.Errorf("page chunk has %d bytes, expected at least %d", sizeBytes, headerBytes)
 	}
-	kind, numberCount := chunk[0], int(byteOrder.Uint16(chunk[1:]))
-	dataOffset := headerBytes + numberCount*numberBytes
-	switch {
-	case kind == kindData && len(chunk) == dataOffset+numberCount*pageBytes:
-		return l.LoadPages(chunk[headerBytes:dataOffset], chunk[dataOffset:])
-	case (kind == kindZero || kind == kindAllocate) && len(chunk) == dataOffset && numberCount%2 == 0:
-		return l.loadRuns(kind, chunk[headerBytes:])
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(source, header[:]); err != nil {
+		return err
 	}
-	return fmt.Errorf("page chunk of kind %d has %d bytes for %d numbers", kind, len(chunk), numberCount)
+	kind, numberCount := header[0], int(byteOrder.Uint16(header[1:]))
+	dataBytes := sizeBytes - headerBytes - numberCount*numberBytes
+	hasRuns := (kind == kindZero || kind == kindAllocate) && dataBytes == 0 && numberCount%2 == 0
+	if !hasRuns && (kind != kindData || dataBytes != numberCount*pageBytes) {
+		return fmt.Errorf("page chunk of kind %d has %d bytes for %d numbers", kind, sizeBytes, numberCount)
+	}
+	numbers := buffer.Get(numberCount * numberBytes)
+	defer numbers.Release()
+	if _, err := io.ReadFull(source, numbers.Bytes); err != nil {
+		return err
+	}
+	if hasRuns {
+		return l.loadRuns(kind, numbers.Bytes)
+	}
+	return l.readPages(numbers.Bytes, source)
 }
 
 func (l *Loader) checkRun(firstPage, pageCount uint64) error {
@@ -47,6 +64,10 @@ func (l *Loader) checkRun(firstPage, pageCount uint64) error {
 
 // LoadPages copies one page of data for each 32-bit index of indexes.
 func (l *Loader) LoadPages(indexes, data []byte) error {
+	return l.readPages(indexes, bytes.NewReader(data))
+}
+
+func (l *Loader) readPages(indexes []byte, source io.Reader) error {
 	for offset := 0; offset < len(indexes); offset += numberBytes {
 		if err := l.checkRun(uint64(byteOrder.Uint32(indexes[offset:])), 1); err != nil {
 			return err
@@ -57,7 +78,9 @@ func (l *Loader) LoadPages(indexes, data []byte) error {
 		for indexes = indexes[numberBytes:]; len(indexes) > 0 && uint64(byteOrder.Uint32(indexes)) == firstPage+pageCount; pageCount++ {
 			indexes = indexes[numberBytes:]
 		}
-		data = data[copy(l.memory[firstPage*pageBytes:][:pageCount*pageBytes], data):]
+		if _, err := io.ReadFull(source, l.memory[firstPage*pageBytes:][:pageCount*pageBytes]); err != nil {
+			return err
+		}
 		l.loaded.Mark(firstPage*pageBytes, pageCount*pageBytes)
 		for index := firstPage / pagesPerHugePage; index <= (firstPage+pageCount-1)/pagesPerHugePage; index++ {
 			if !l.hasData[index].Load() { // A store would move the cache line between the channels.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -80,20 +79,24 @@ func (s *Sender) SetOnPage(onPage func(index uint64, sent []byte)) { s.config.On
 // Send sends the pages of dirtyLog, and clears each bit before it reads its page. Those pages are loaded
 // before any chunk that is sent later. After an error, the pages that it has not sent are dirty again.
 func (s *Sender) Send(ctx context.Context, dirtyLog *guestmem.DirtyLog) error {
-	channelCount, err := s.prepareChannels(dirtyLog)
+	var dirtyPageCount uint64
+	if !s.hasOpenedChannels || len(s.channels) > 0 {
+		dirtyPageCount = dirtyLog.CountPages()
+	}
+	channelCount, err := s.prepareChannels(dirtyPageCount * pageBytes)
 	if err != nil {
 		return err
 	}
-	var claimedWindowCount atomic.Uint64
+	windows := newWindowQueue(dirtyPageCount, channelCount)
 	if channelCount == 0 {
 		s.isStreamUnacknowledged = true
-		return s.streamWriter.sendWindows(ctx, dirtyLog, &claimedWindowCount)
+		return s.streamWriter.sendWindows(ctx, dirtyLog, windows)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for index, channel := range s.channels[:channelCount] {
 		group.Go(func() error {
 			// A cancelled Send may be repeated, so its chunks must not stay in flight.
-			err := s.channelWriters[index].sendWindows(ctx, dirtyLog, &claimedWindowCount)
+			err := s.channelWriters[index].sendWindows(ctx, dirtyLog, windows)
 			if err != nil && ctx.Err() == nil {
 				return err
 			}
@@ -103,12 +106,8 @@ func (s *Sender) Send(ctx context.Context, dirtyLog *guestmem.DirtyLog) error {
 	return group.Wait()
 }
 
-// prepareChannels returns the number of channels that dirtyLog is worth.
-func (s *Sender) prepareChannels(dirtyLog *guestmem.DirtyLog) (channelCount int, err error) {
-	if s.hasOpenedChannels && len(s.channels) == 0 {
-		return 0, nil
-	}
-	dirtyBytes := dirtyLog.CountPages() * pageBytes
+// prepareChannels returns the number of channels that dirtyBytes are worth.
+func (s *Sender) prepareChannels(dirtyBytes uint64) (channelCount int, err error) {
 	if dirtyBytes < minParallelBytes {
 		return 0, nil
 	}
@@ -142,17 +141,18 @@ type writer struct {
 }
 
 // sendWindows claims windows one by one, so that a slow connection sends less.
-func (w *writer) sendWindows(ctx context.Context, dirtyLog *guestmem.DirtyLog, claimedCount *atomic.Uint64) error {
+func (w *writer) sendWindows(ctx context.Context, dirtyLog *guestmem.DirtyLog, windows *windowQueue) error {
 	defer w.restorePages(dirtyLog)
 	for {
-		firstPage := (claimedCount.Add(1) - 1) * windowPages
+		firstPage, pageCount := windows.claimWindow()
 		if firstPage*pageBytes >= uint64(len(w.memory)) {
 			return w.sendPending(ctx, 1)
 		}
-		w.collectedPages = dirtyLog.CollectRange(w.collectedPages[:0], firstPage, windowPages)
+		w.collectedPages = dirtyLog.CollectRange(w.collectedPages[:0], firstPage, pageCount)
 		if len(w.collectedPages) == 0 {
 			continue
 		}
+		windows.countCollectedPages(len(w.collectedPages))
 		if err := w.classifyPages(); err != nil {
 			return err
 		}

@@ -1,10 +1,12 @@
 package standin
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -90,8 +92,9 @@ type chunkLoader struct {
 	pages        *pages.Loader
 	nextSequence atomic.Uint32
 
-	// mutex is held for reading while pages loads a chunk, so that none follows the last.
-	mutex         sync.RWMutex
+	mutex sync.Mutex
+	// The last chunk is refused while readingCount chunks of pages are open, so that none follows it.
+	readingCount  int
 	hasFinalChunk bool
 	// allocatedBytes have huge pages for a source of release e5a5bb6, which sends its first round in order.
 	allocatedBytes int
@@ -108,12 +111,7 @@ func newChunkLoader(memory []byte) *chunkLoader {
 // load applies chunk. It modifies nothing if it returns an error.
 func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 	if len(chunk) > 0 && chunk[0] == pagesChunkVersion {
-		l.mutex.RLock()
-		defer l.mutex.RUnlock()
-		if l.hasFinalChunk {
-			return errors.New("a chunk of pages follows the last chunk")
-		}
-		return l.pages.Load(chunk[1:])
+		return l.readPages(bytes.NewReader(chunk[1:]), len(chunk)-1)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -125,6 +123,8 @@ func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 		return fmt.Errorf("memory chunk is for a guest of %d bytes, expected %d", header.memoryBytes, len(l.memory))
 	case l.hasFinalChunk:
 		return fmt.Errorf("memory chunk %d follows the last chunk", header.sequence)
+	case header.isFinal && l.readingCount > 0:
+		return fmt.Errorf("the last memory chunk has overtaken %d chunks of pages", l.readingCount)
 	case header.sequence != l.nextSequence.Load():
 		return fmt.Errorf("memory chunk has sequence number %d, expected %d", header.sequence, l.nextSequence.Load())
 	}
@@ -137,6 +137,22 @@ func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 	return nil
 }
 
+// readPages loads a chunk of package pages. It does not hold the mutex while source blocks.
+func (l *chunkLoader) readPages(source io.Reader, sizeBytes int) error {
+	defer l.addReadingCount(-1)
+	if hasFinalChunk := l.addReadingCount(1); hasFinalChunk {
+		return errors.New("a chunk of pages follows the last chunk")
+	}
+	return l.pages.ReadChunk(source, sizeBytes)
+}
+
+func (l *chunkLoader) addReadingCount(delta int) (hasFinalChunk bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.readingCount += delta
+	return l.hasFinalChunk
+}
+
 func (l *chunkLoader) allocateAhead(indexes []byte) error {
 	if len(indexes) == 0 || len(l.memory) < hugepage.MinMemoryBytes || int(byteOrder.Uint32(indexes))*spec.PageBytes < l.allocatedBytes {
 		return nil
@@ -147,8 +163,8 @@ func (l *chunkLoader) allocateAhead(indexes []byte) error {
 }
 
 func (l *chunkLoader) checkComplete() error {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if !l.hasFinalChunk {
 		return errors.New("the last memory chunk has not arrived")
 	}

@@ -177,17 +177,7 @@ func (i *instance) StartOutgoing(link outgoingLink) (*outgoing, error) {
 
 func (i *instance) LoadChunk(chunk []byte) error {
 	receiveTime := clock.Now()
-	i.mutex.Lock()
-	incoming := i.incoming
-	i.mutex.Unlock()
-	if incoming == nil {
-		return errors.New("the guest has no open incoming migration")
-	}
-	if err := i.memory.retain(); err != nil {
-		return err
-	}
-	defer i.memory.release()
-	return incoming.load(chunk, receiveTime)
+	return i.useIncoming(func(incoming *chunkLoader) error { return incoming.load(chunk, receiveTime) })
 }
 
 // FinishIncoming publishes the result in shared memory, which costs no wake-up
