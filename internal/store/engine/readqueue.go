@@ -9,8 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readQueueDepth is the number of transfers that may wait for the device.
-const readQueueDepth = 128
+const (
+	// readQueueDepth is the number of transfers that may wait for the device.
+	readQueueDepth = 128
+	// maxSubmissionCount transfers share a system call. Their pages fit in a CPU's cache.
+	maxSubmissionCount = 32
+)
 
 // ReadJob is a read for a ReadQueue.
 type ReadJob interface {
@@ -19,25 +23,33 @@ type ReadJob interface {
 	Run()
 }
 
-// ReadQueue loads the pages of pending reads with Linux asynchronous I/O. Two
-// goroutines submit and reap them in batches, where a blocking read would cost a
-// thread and several wake-ups each. It is optional, and no part of an Engine.
+// ReadQueue loads the pages of pending reads with Linux asynchronous I/O, where a blocking
+// read would cost a thread and several wake-ups each. A caller submits its own transfers, and
+// takes the completions that are ready by then. One goroutine waits for the others.
+// It is optional, and no part of an Engine.
 type ReadQueue struct {
 	context   uintptr
-	jobs      chan ReadJob
 	transfers [readQueueDepth]transfer
 	// idle has the transfers that are not in use.
 	idle chan *transfer
-	// batch has the transfers that are prepared and not yet submitted.
-	batch []*transfer
-	// submitted has one element for each transfer that the reaper must collect.
-	submitted  chan struct{}
-	goroutines sync.WaitGroup
+	// deferredCounts has the numbers of completions that submitters have left to the reaper. Nobody takes
+	// more completions than it is owed, so the reaper never waits for one that another has taken.
+	deferredCounts chan int
+	reaper         sync.WaitGroup
 	// lookups counts the jobs that have yet to submit their data, which their index pages locate.
 	lookups sync.WaitGroup
 
 	submittedCount, completedCount atomic.Uint64
 }
+
+// submission is the memory of one call of submitJobs.
+type submission struct {
+	// transfers are prepared and not yet submitted.
+	transfers []*transfer
+	events    [maxSubmissionCount]completionEvent
+}
+
+var submissionPool = sync.Pool{New: func() any { return &submission{} }}
 
 // transfer is one run of consecutive pages. Its first field is struct iocb of
 // linux/aio_abi.h, so a pointer to it is what io_submit takes.
@@ -85,16 +97,12 @@ func (q *ReadQueue) releaseRead(r *queuedRead) {
 func (q *ReadQueue) submitData(job ReadJob) {
 	defer q.lookups.Done()
 	job.GetPendingRead().finishLookup()
-	q.jobs <- job
+	q.submitJobs(job)
 }
 
 // NewReadQueue starts a queue, which the caller must close.
 func NewReadQueue() (*ReadQueue, error) {
-	q := &ReadQueue{
-		jobs:      make(chan ReadJob, readQueueDepth),
-		idle:      make(chan *transfer, readQueueDepth),
-		submitted: make(chan struct{}, readQueueDepth),
-	}
+	q := &ReadQueue{idle: make(chan *transfer, readQueueDepth), deferredCounts: make(chan int, readQueueDepth)}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, readQueueDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
 		return nil, os.NewSyscallError("io_setup (limited by fs.aio-max-nr)", errno)
 	}
@@ -102,19 +110,20 @@ func NewReadQueue() (*ReadQueue, error) {
 		q.transfers[index].control.index = uint64(index)
 		q.idle <- &q.transfers[index]
 	}
-	q.goroutines.Go(q.runSubmitter)
-	q.goroutines.Go(q.runReaper)
+	q.reaper.Go(q.runReaper)
 	return q, nil
 }
 
-// Submit has the queue call job.Run once the pages are loaded. It blocks while
-// the queue is full.
-func (q *ReadQueue) Submit(job ReadJob) {
-	q.submittedCount.Add(1)
-	if job.GetPendingRead().isLookupPending() {
-		q.lookups.Add(1)
+// Submit has the queue call Run of each job once its pages are loaded. It blocks while the queue
+// is full. It may run any caller's jobs itself, so the caller must hold no lock that one needs.
+func (q *ReadQueue) Submit(jobs ...ReadJob) {
+	q.submittedCount.Add(uint64(len(jobs)))
+	for _, job := range jobs {
+		if job.GetPendingRead().isLookupPending() {
+			q.lookups.Add(1)
+		}
 	}
-	q.jobs <- job
+	q.submitJobs(jobs...)
 }
 
 // GetCounts returns the number of jobs that have been submitted, and that have run.
@@ -125,29 +134,28 @@ func (q *ReadQueue) GetCounts() (submittedCount, completedCount uint64) {
 // Close runs the remaining jobs. No call of Submit may be running or follow.
 func (q *ReadQueue) Close() {
 	q.lookups.Wait()
-	close(q.jobs)
-	q.goroutines.Wait()
+	close(q.deferredCounts)
+	q.reaper.Wait()
 	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0)
 }
 
-func (q *ReadQueue) runSubmitter() {
-	defer close(q.submitted)
-	for job := range q.jobs {
-		read, pending := queuedReadPool.Get().(*queuedRead), job.GetPendingRead()
+func (q *ReadQueue) submitJobs(jobs ...ReadJob) {
+	batch := submissionPool.Get().(*submission)
+	defer submissionPool.Put(batch)
+	for _, job := range jobs {
+		read := queuedReadPool.Get().(*queuedRead)
 		read.job = job
 		read.referenceCount.Store(1)
-		for blocks, data := range pending.iterateRuns() {
-			q.prepareTransfer(read, blocks, data)
+		for blocks, data := range job.GetPendingRead().iterateRuns() {
+			q.prepareTransfer(batch, read, blocks, data)
 		}
 		q.releaseRead(read)
-		if len(q.jobs) == 0 {
-			q.submitBatch()
-		}
 	}
+	q.submitBatch(batch)
 }
 
-// prepareTransfer adds a run to the batch, or leaves it to Finish.
-func (q *ReadQueue) prepareTransfer(read *queuedRead, blocks []Block, data []byte) {
+// prepareTransfer adds a run to batch, or leaves it to Finish.
+func (q *ReadQueue) prepareTransfer(batch *submission, read *queuedRead, blocks []Block, data []byte) {
 	stored := blocks[0].file.File
 	if wrapper, isWrapper := stored.(FileWrapper); isWrapper {
 		stored = wrapper.Unwrap() // A pinned page has been synced.
@@ -159,51 +167,79 @@ func (q *ReadQueue) prepareTransfer(read *queuedRead, blocks []Block, data []byt
 	if _, err := file.acquireHandle(0); err != nil {
 		return
 	}
-	if len(q.idle) == 0 {
-		q.submitBatch()
-	}
-	t := <-q.idle
+	t := q.takeIdleTransfer(batch)
 	t.file, t.blocks = file, blocks
 	t.control.descriptor, t.control.offset = uint32(file.descriptor), blocks[0].page*pageBytes
 	// The job keeps data alive, and the heap does not move it.
 	t.control.address, t.control.sizeBytes = uint64(uintptr(unsafe.Pointer(&data[0]))), uint64(len(data))
 	read.referenceCount.Add(1)
 	t.read.Store(read)
-	q.batch = append(q.batch, t)
+	batch.transfers = append(batch.transfers, t)
 }
 
-func (q *ReadQueue) submitBatch() {
-	for remaining := q.batch; len(remaining) > 0; {
+// takeIdleTransfer submits batch before it waits, since other callers may wait for those transfers.
+func (q *ReadQueue) takeIdleTransfer(batch *submission) *transfer {
+	if len(batch.transfers) < maxSubmissionCount {
+		select {
+		case t := <-q.idle:
+			return t
+		default:
+		}
+	}
+	q.submitBatch(batch)
+	return <-q.idle
+}
+
+func (q *ReadQueue) submitBatch(batch *submission) {
+	owedCount := 0
+	for remaining := batch.transfers; len(remaining) > 0; {
 		count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(remaining)), uintptr(unsafe.Pointer(&remaining[0])))
 		if errno != 0 {
 			q.completeTransfer(remaining[0], -1)
 			remaining = remaining[1:]
 			continue
 		}
-		for range count {
-			q.submitted <- struct{}{}
-		}
-		remaining = remaining[count:]
+		owedCount, remaining = owedCount+int(count), remaining[count:]
 	}
-	q.batch = q.batch[:0]
+	if batch.transfers = batch.transfers[:0]; owedCount == 0 {
+		return
+	}
+	ready := q.takeEvents(batch.events[:owedCount], 0)
+	if len(ready) < owedCount {
+		q.deferredCounts <- owedCount - len(ready)
+	}
+	q.completeTransfers(ready)
 }
 
 func (q *ReadQueue) runReaper() {
 	events := make([]completionEvent, readQueueDepth)
-	for range q.submitted {
-		count, errno := uintptr(0), unix.EINTR
-		for errno == unix.EINTR {
-			count, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, q.context, 1, readQueueDepth, uintptr(unsafe.Pointer(&events[0])), 0, 0)
-		}
-		if errno != 0 {
-			panic(os.NewSyscallError("io_getevents", errno)) // Only invalid arguments remain.
-		}
-		for i, event := range events[:count] {
-			if i > 0 {
-				<-q.submitted
+	for owedCount := range q.deferredCounts {
+		for owedCount > 0 {
+			for len(q.deferredCounts) > 0 {
+				owedCount += <-q.deferredCounts
 			}
-			q.completeTransfer(&q.transfers[event.index], event.result)
+			ready := q.takeEvents(events[:owedCount], 1)
+			owedCount -= len(ready)
+			q.completeTransfers(ready)
 		}
+	}
+}
+
+// takeEvents waits for minCount completions, and returns a prefix of events.
+func (q *ReadQueue) takeEvents(events []completionEvent, minCount uintptr) []completionEvent {
+	count, errno := uintptr(0), unix.EINTR
+	for errno == unix.EINTR {
+		count, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, q.context, minCount, uintptr(len(events)), uintptr(unsafe.Pointer(&events[0])), 0, 0)
+	}
+	if errno != 0 {
+		panic(os.NewSyscallError("io_getevents", errno)) // Only invalid arguments remain.
+	}
+	return events[:count]
+}
+
+func (q *ReadQueue) completeTransfers(events []completionEvent) {
+	for _, event := range events {
+		q.completeTransfer(&q.transfers[event.index], event.result)
 	}
 }
 

@@ -68,7 +68,9 @@ type handler struct {
 	// readJobs have begun and not run. pendingReads has a field of each.
 	readJobs     []*ReadJob
 	pendingReads []*engine.PendingRead
-	tagBuffer    tagBuffer
+	// loadJobs are those of readJobs that need I/O.
+	loadJobs  []engine.ReadJob
+	tagBuffer tagBuffer
 }
 
 var handlerPool = sync.Pool{New: func() any { return &handler{} }}

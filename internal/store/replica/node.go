@@ -54,10 +54,10 @@ type Config struct {
 	OnIncarnation func()
 	// OnReport announces that a changed Report is durable. It may be nil.
 	OnReport func()
-	// RunRead takes a read that needs I/O, and must call its Run once, on any
-	// goroutine. It is called with no lock held and may block. If it is nil,
-	// Handle reads inline.
-	RunRead func(*ReadJob)
+	// RunReads takes reads that need I/O, and must call Run of each once, on any
+	// goroutine. It is called with no lock held and may block, but must not keep
+	// the slice. If it is nil, Handle reads inline.
+	RunReads func(...engine.ReadJob)
 	// OnReadFinished is called by each Run, with no lock held, once GetReadingBytes has fallen. It may be nil.
 	OnReadFinished func()
 	// LoadRepairReads may load the pages of a pull's reads ahead of their Finish. AdmitRepairWrite

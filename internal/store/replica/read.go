@@ -59,15 +59,19 @@ func (h *handler) newReadJob(request *wire.Message, s *segment) *ReadJob {
 
 // runReads finishes or submits the reads that have begun. No mutex may be held.
 func (h *handler) runReads() {
+	var readingBytes int64
 	for _, j := range h.readJobs {
-		if runRead := h.node.config.RunRead; runRead != nil && j.pending.NeedsIO() {
-			h.addReadingBytes(j.reply.getMemoryBytes())
-			runRead(j)
+		if h.node.config.RunReads != nil && j.pending.NeedsIO() {
+			h.loadJobs, readingBytes = append(h.loadJobs, j), readingBytes+j.reply.getMemoryBytes()
 		} else {
 			h.replies = append(h.replies, j.finish())
 		}
 	}
-	h.readJobs, h.pendingReads = h.readJobs[:0], h.pendingReads[:0]
+	if len(h.loadJobs) > 0 {
+		h.addReadingBytes(readingBytes)
+		h.node.config.RunReads(h.loadJobs...)
+	}
+	h.readJobs, h.pendingReads, h.loadJobs = h.readJobs[:0], h.pendingReads[:0], h.loadJobs[:0]
 }
 
 // GetPendingRead implements engine.ReadJob.

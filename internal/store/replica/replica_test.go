@@ -199,9 +199,9 @@ func TestControlRepliesGoAheadOfDataAndReadsAheadOfHeldWrites(t *testing.T) {
 }
 
 func TestDeferredReadCountsAsQueuedUntilItIsCollected(t *testing.T) {
-	var job *ReadJob
+	var job engine.ReadJob
 	config := newTestConfig(newTestEngine(t))
-	config.RunRead = func(deferred *ReadJob) { job = deferred }
+	config.RunReads = func(deferred ...engine.ReadJob) { job = deferred[0] }
 	n, err := New(config)
 	require.NoError(t, err)
 	c := n.Accept(RoleHost, "host", func() {})

@@ -77,7 +77,7 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 		ScrubBytesPerSecond:  int64(config.ScrubRate),
 		ScrubInterval:        config.ScrubInterval,
 	}
-	replicaConfig.RunRead = func(job *replica.ReadJob) { d.readQueue.Submit(job) }
+	replicaConfig.RunReads = d.readQueue.Submit
 	replicaConfig.LoadRepairReads = repairReader{d.readQueue, semaphore.NewWeighted(repairReadDepth)}.loadReads
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -77,9 +77,11 @@ func (r repairReader) loadReads(reads []engine.PendingRead) {
 	finished.Add(len(reads))
 	for batch := range slices.Chunk(reads, repairReadDepth/4) {
 		_ = r.slots.Acquire(context.Background(), int64(len(batch))) // It fails only with its context.
-		for _, read := range batch {
-			r.queue.Submit(&repairRead{read, r.slots, &finished})
+		jobs := make([]engine.ReadJob, len(batch))
+		for index, read := range batch {
+			jobs[index] = &repairRead{read, r.slots, &finished}
 		}
+		r.queue.Submit(jobs...)
 	}
 	finished.Wait()
 }
