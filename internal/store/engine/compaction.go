@@ -10,18 +10,13 @@ import (
 const (
 	// victimSampleCount bounds the candidates that are compared for one victim.
 	victimSampleCount = 2048
-	// stepPageCount bounds the pages that one step reads, and so the time that a
-	// commit waits behind it for the disk. Under large commits, each operation of
-	// a step waits for those, so it takes largeStepPageCount to keep up.
+	// stepPageCount bounds the pages that one step moves, and so the time that a commit waits
+	// behind it for the disk. pacedStepPageCount applies while compaction is not urgent. Under large
+	// commits, each operation of a step waits for those, so it takes largeStepPageCount to keep up.
 	stepPageCount      = 256
+	pacedStepPageCount = 64
 	largeStepPageCount = 1024
 	largeCommitBytes   = 1 << 20
-	// maxGapPageCount is the longest run of dead pages that a disk reads faster
-	// than it starts another read.
-	maxGapPageCount = 64
-	// pacedSpanPageCount bounds one read from a disk while compaction is not
-	// urgent, since each operation of a commit may wait behind it.
-	pacedSpanPageCount = 64
 )
 
 // destination is a file that Maintain fills outside the chain of commits.
@@ -77,8 +72,9 @@ type compactionProgress struct {
 	victim      *logFile
 	nextPage    uint32
 	destination destination
-	// pages is the buffer of selectPages.
-	pages []uint32
+	// pages is the buffer of selectPages, and blocks that of gatherPages.
+	pages  []uint32
+	blocks []Block
 	// nextPosition is where in fileTable.tracked the next search for a victim starts.
 	nextPosition int
 	// freedFileCount counts the victims since a file was last removed.
@@ -195,20 +191,14 @@ func (e *Engine) selectVictim() (victim *logFile) {
 	return nil
 }
 
-// stepLimits are the page counts that bound one step of compaction.
-type stepLimits struct {
-	// maxReadCount bounds all reads, and maxSpanCount one read.
-	maxReadCount, maxSpanCount int
-}
-
-func (e *Engine) getStepLimits() stepLimits {
+func (e *Engine) getStepPageCount() int {
 	switch {
 	case e.meanCommitBytes >= largeCommitBytes:
-		return stepLimits{largeStepPageCount, largeStepPageCount}
+		return largeStepPageCount
 	case e.getHeadroomRatio() > 0:
-		return stepLimits{stepPageCount, pacedSpanPageCount}
+		return pacedStepPageCount
 	}
-	return stepLimits{stepPageCount, stepPageCount}
+	return stepPageCount
 }
 
 // movePages copies the next live pages of the victim to the destination, syncs
@@ -219,12 +209,12 @@ func (e *Engine) movePages() error {
 	if err := e.ensureDestination(&progress.destination, 1); err != nil {
 		return err
 	}
-	victim, limits := progress.victim, e.getStepLimits()
-	pages := progress.selectPages(progress.destination.countFreePages(&e.files), limits)
+	victim := progress.victim
+	pages := progress.selectPages(min(progress.destination.countFreePages(&e.files), e.getStepPageCount()))
 	var readError, writeError error
 	e.runUnlocked(func() {
 		var data *buffer.Buffer
-		if data, readError = gatherPages(victim, pages, limits); readError == nil {
+		if data, readError = e.gatherPages(victim, pages); readError == nil {
 			writeError = progress.destination.writePages(data.Bytes)
 		}
 		data.Release()
@@ -297,45 +287,34 @@ func (e *Engine) resumeDestination() {
 	}
 }
 
-// selectPages returns up to maxCount live pages of the victim. With the gaps that
-// are read between them, they are at most limits.maxReadCount.
-func (p *compactionProgress) selectPages(maxCount int, limits stepLimits) []uint32 {
+// selectPages returns up to maxCount live pages of the victim.
+func (p *compactionProgress) selectPages(maxCount int) []uint32 {
 	p.pages = p.pages[:0]
-	readCount := 0
 	for page := p.nextPage; int(page) < len(p.victim.owners) && len(p.pages) < maxCount; page++ {
-		if p.victim.owners[page] == 0 {
-			continue
+		if p.victim.owners[page] != 0 {
+			p.pages = append(p.pages, page)
 		}
-		if readCount++; len(p.pages) > 0 {
-			if gapCount := int(page - p.pages[len(p.pages)-1] - 1); gapCount <= maxGapPageCount {
-				readCount += gapCount
-			}
-		}
-		if readCount > limits.maxReadCount {
-			break
-		}
-		p.pages = append(p.pages, page)
 	}
 	return p.pages
 }
 
-// gatherPages returns the pages of selectPages. The caller releases the buffer.
-func gatherPages(file *logFile, pages []uint32, limits stepLimits) (*buffer.Buffer, error) {
-	data := buffer.Get(limits.maxReadCount * pageBytes)
-	for start, end := 0, 1; start < len(pages); start, end = end, end+1 {
-		for end < len(pages) && int(pages[end]-pages[end-1]-1) <= maxGapPageCount && int(pages[end]-pages[start]) < limits.maxSpanCount {
-			end++
+// gatherPages reads pages of file, and none of the dead ones between them. It needs
+// maintenanceMutex. The caller releases the buffer.
+func (e *Engine) gatherPages(file *logFile, pages []uint32) (*buffer.Buffer, error) {
+	data, blocks := buffer.Get(len(pages)*pageBytes), e.compaction.blocks[:0]
+	for _, page := range pages {
+		blocks = append(blocks, Block{file: file, page: uint64(page)})
+	}
+	e.compaction.blocks = blocks
+	read := PendingRead{blocks: blocks, data: data.Bytes, needsIO: true}
+	e.loadInParallel(read)
+	for run, runData := range read.iterateRuns() {
+		if run[0].isLoaded {
+			continue
 		}
-		span := data.Bytes[start*pageBytes:][:int(pages[end-1]-pages[start]+1)*pageBytes]
-		if _, err := file.ReadAt(span, int64(pages[start])*pageBytes); err != nil {
+		if _, err := file.ReadAt(runData, int64(run[0].page)*pageBytes); err != nil {
 			return data, err
 		}
-		for i, page := range pages[start:end] {
-			if offset := int(page - pages[start]); offset != i {
-				copy(getPage(span, i), getPage(span, offset))
-			}
-		}
 	}
-	data.Bytes = data.Bytes[:len(pages)*pageBytes]
 	return data, nil
 }

@@ -186,15 +186,20 @@ type awaitedRead struct {
 func (a *awaitedRead) GetPendingRead() PendingRead { return a.read }
 func (a *awaitedRead) Run()                        { close(a.isLoaded) }
 
-// finishInParallel is read.Finish with all transfers pending at once. The queue's other
-// jobs may wait for any lock of the engine's owner, so only Open, Maintain and the scrub use it.
+// finishInParallel is read.Finish with all transfers pending at once.
 func (e *Engine) finishInParallel(read PendingRead) {
+	e.loadInParallel(read)
+	read.Finish()
+}
+
+// loadInParallel sets isLoaded in the runs that the engine's queue has read, if it has one. The queue's
+// other jobs may wait for any lock of the engine's owner, so only Open, Maintain and the scrub use it.
+func (e *Engine) loadInParallel(read PendingRead) {
 	if queue := e.options.ReadQueue; queue != nil && read.needsIO {
 		job := &awaitedRead{read, make(chan struct{})}
 		queue.Submit(job)
 		<-job.isLoaded
 	}
-	read.Finish()
 }
 
 // visitChunk calls visit with a chunk, which may be nil, and all of its index pages. It
