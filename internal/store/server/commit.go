@@ -18,6 +18,8 @@ const (
 	// A step under minPacedStep did not wait for the disk.
 	minPacedStep = 100 * time.Microsecond
 	maxStepDelay = 20 * time.Millisecond
+	// idleStepDelay follows steps that found no work, so that a small commit does not cost a step and its wake-up.
+	idleStepDelay = 5 * time.Millisecond
 )
 
 // runCommits is the group commit: whatever arrives during one commit forms the
@@ -56,6 +58,7 @@ func (d *daemon) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(confirmInterval)
 	defer ticker.Stop()
 	var lastErrorTime time.Time
+	var wasIdle bool
 	for {
 		var hasProgressed bool
 		var err error
@@ -82,7 +85,10 @@ func (d *daemon) runMaintenance(ctx context.Context) {
 			d.commitSignal.raise()
 			d.maintenanceSignal.raise()
 			d.paceMaintenance(stepDuration)
+		} else if wasIdle && d.engine.GetHeadroomRatio() == 1 {
+			time.Sleep(idleStepDelay)
 		}
+		wasIdle = !hasProgressed
 	}
 }
 
