@@ -34,6 +34,8 @@ const (
 	// goroutines that doubles the count. On an overloaded machine, a saturated
 	// process gets too little CPU time to reach the thresholds.
 	backlogSampleLimit = 4
+	// burstCount follows a saturated single processor, and RaiseForBurst.
+	burstCount = 4
 )
 
 // policy chooses the number of processors.
@@ -58,7 +60,7 @@ func (p *policy) recordSample(usedCPUs float64, runnableCount int) {
 	}
 	switch {
 	case p.count == 1 && utilization > singleSaturatedUtilization:
-		p.count = 4
+		p.count = burstCount
 	case utilization > saturatedUtilization || p.backlogSampleCount == backlogSampleLimit:
 		p.count, p.backlogSampleCount = 2*p.count, 0
 	case utilization > highUtilization || p.count == 1 && fittedCount > 1:
@@ -130,6 +132,17 @@ func Reserve() (release func()) {
 		governor.mutex.Lock()
 		defer governor.mutex.Unlock()
 		governor.reservationCount--
+	}
+}
+
+// RaiseForBurst adds processors at once for work that has just arrived, where AdjustMaxProcs
+// would wait for the end of its sample.
+func RaiseForBurst() {
+	governor.mutex.Lock()
+	defer governor.mutex.Unlock()
+	if p := governor.policy; p != nil && p.count < min(burstCount, p.maxCount) && governor.reservationCount == 0 {
+		p.count, p.lowSampleCount = min(burstCount, p.maxCount), 0
+		runtime.GOMAXPROCS(p.count)
 	}
 }
 

@@ -59,7 +59,7 @@ func TestSteadyLoadDoesNotOscillate(t *testing.T) {
 	}
 }
 
-func TestReservationKeepsAllProcessors(t *testing.T) {
+func TestReservationAndBurstAddProcessors(t *testing.T) {
 	const maxCount = 4
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(maxCount))
 	ctx, cancel := context.WithCancel(t.Context())
@@ -72,6 +72,9 @@ func TestReservationKeepsAllProcessors(t *testing.T) {
 	release := Reserve()
 	require.Never(t, func() bool { return runtime.GOMAXPROCS(0) != maxCount }, 3*sampleInterval, 10*time.Millisecond)
 	release()
+	waitForOneProcessor()
+	RaiseForBurst()
+	require.Equal(t, burstCount, runtime.GOMAXPROCS(0))
 	waitForOneProcessor()
 	cancel()
 	running.Wait()

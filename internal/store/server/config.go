@@ -25,6 +25,8 @@ type Config struct {
 	Logger    *slog.Logger
 	Telemetry *telemetry.Endpoint
 	Hooks     Hooks
+	// OwnsProcess lets the node fit GOMAXPROCS to its load once it serves.
+	OwnsProcess bool
 
 	ListenAddress string
 	// AdvertiseAddress defaults to the listening address.

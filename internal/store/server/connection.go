@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/rpc/vdisk"
@@ -27,6 +28,9 @@ const (
 	maxWaitingBytes     = 4 << 20
 	maxNodeWaitingBytes = 256 << 20
 )
+
+// burstRequestCount requests in one read of a socket announce more, such as a replay.
+const burstRequestCount = 48
 
 // connection is one incoming connection from a host or a peer. Its reader waits only
 // for its own requests and replies to drain, never for another connection.
@@ -97,6 +101,9 @@ func (c *connection) Collect(batch []wire.Message) []wire.Message {
 }
 
 func (c *connection) receive(ctx context.Context, requests []wire.Message) {
+	if len(requests) >= burstRequestCount {
+		processors.RaiseForBurst()
+	}
 	if delayer := c.daemon.config.Hooks.Delayer; delayer != nil {
 		requests = delayer.HoldRequests(ctx, c, requests)
 	}

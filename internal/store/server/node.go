@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"drainless/internal/platform/clock"
+	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/store/engine"
@@ -115,6 +116,9 @@ func (d *daemon) serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	if delayer := d.config.Hooks.Delayer; delayer != nil {
 		group.Go(func() error { delayer.Run(ctx); return nil })
+	}
+	if d.config.OwnsProcess {
+		group.Go(func() error { processors.AdjustMaxProcs(ctx); return nil })
 	}
 	group.Go(func() error { return d.runCommits(ctx) })
 	group.Go(func() error { d.runMaintenance(ctx); return nil })
