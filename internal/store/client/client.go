@@ -65,8 +65,9 @@ type Client struct {
 	mutex            sync.Mutex
 	isClosed         bool
 	lastAttachmentID uint32
-	attachments      map[uint32]*Attachment
-	peers            []*peer
+	// attachments is in the order of their ids. A change replaces the slice, so a caller may keep it.
+	attachments []*Attachment
+	peers       []*peer
 
 	tickMutex    sync.Mutex
 	tickDeadline atomic.Int64
@@ -76,7 +77,7 @@ type Client struct {
 
 // New returns a Client without attachments.
 func New(environment Environment) *Client {
-	c := &Client{environment: environment, attachments: map[uint32]*Attachment{}}
+	c := &Client{environment: environment}
 	c.tickDeadline.Store(int64(noDeadline))
 	return c
 }
@@ -119,7 +120,7 @@ func (c *Client) scheduleTick(deadline time.Duration) {
 func (c *Client) listAttachments() []*Attachment {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return listByKey(c.attachments)
+	return c.attachments
 }
 
 // listByKey returns the values of a map in a deterministic order.
@@ -139,14 +140,14 @@ func (c *Client) addAttachment(attachment *Attachment) error {
 	}
 	c.lastAttachmentID++
 	attachment.id = c.lastAttachmentID
-	c.attachments[attachment.id] = attachment
+	c.attachments = append(slices.Clip(c.attachments), attachment)
 	return nil
 }
 
 func (c *Client) removeAttachment(attachment *Attachment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.attachments, attachment.id)
+	c.attachments = slices.DeleteFunc(slices.Clone(c.attachments), func(other *Attachment) bool { return other == attachment })
 }
 
 // openLane returns a new lane from attachment to the node of member.
