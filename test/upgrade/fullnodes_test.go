@@ -1,0 +1,94 @@
+//go:build testhooks
+
+package upgrade
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
+)
+
+var (
+	nodeMiB      = flag.Uint64("node-mib", 96, "size of each store node's tmpfs in TestNodesThatAre60PercentFull; from 14,000 on the default cache cannot hold the index")
+	roundCount   = flag.Int("overwrite-rounds", 1, "how often TestNodesThatAre60PercentFull overwrites the data after the upgrade")
+	overwriteKiB = flag.Uint64("overwrite-kib", 16, "size of the overwrites of TestNodesThatAre60PercentFull")
+)
+
+// TestNodesThatAre60PercentFullUpgradeInPlaceAndTakeOverwrites lets the release fill the rest of each
+// file system with garbage, upgrades every node under uniform random overwrites, and continues those.
+func TestNodesThatAre60PercentFullUpgradeInPlaceAndTakeOverwrites(t *testing.T) {
+	t.Parallel()
+	const vmCount = 4
+	release, directory := clustertest.BuildRelease(t), t.TempDir()
+	for index := range 3 {
+		path := filepath.Join(directory, "data", fmt.Sprint("store-", index))
+		require.NoError(t, os.MkdirAll(path, 0o700))
+		err := unix.Mount("tmpfs", path, "tmpfs", 0, fmt.Sprintf("size=%dm,mode=700", *nodeMiB))
+		if errors.Is(err, unix.EPERM) {
+			t.Skip("mounting needs CAP_SYS_ADMIN")
+		}
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = unix.Unmount(path, unix.MNT_DETACH) })
+	}
+	c := &mixedCluster{release: release, current: cluster.Program{Binary: clustertest.Build(t)}, isUpgraded: map[string]bool{}}
+	c.Fixture = clustertest.StartFixture(t, cluster.Config{
+		Directory: directory, InitialProgram: release, HistoryDirectory: t.TempDir(), OmitReplicaRecords: true,
+		Flags: map[pki.Role][]string{pki.RoleStore: {fmt.Sprintf("--log-file-size=%dKiB", min(*nodeMiB*4, 8<<10))}},
+	})
+	c.Timeout += time.Duration(*nodeMiB) * 20 * time.Millisecond
+	diskMiB, stores := *nodeMiB*60/100/vmCount, c.GetNodes(pki.RoleStore)
+	// The release refuses writes, and stays degraded, if those pending exceed its spare log files.
+	queueDepthFlag := fmt.Sprint("--queue-depth=", min(max(*nodeMiB/64, 1), 32))
+	var vmNames []string
+	c.useReleaseCLI(func() {
+		for index := range vmCount {
+			vmNames = append(vmNames, fmt.Sprint("vm-", index))
+			c.RunCommand("vm", "create", vmNames[index], "--vmm=standin", "--memory=16MiB", fmt.Sprintf("--disk-size=%dMiB", diskMiB), "--prefill",
+				"--access=uniform", "--read-ratio=0", "--flush-ratio=0", fmt.Sprintf("--block-sizes=%dKiB", *overwriteKiB), "--iops=0", "--queues=1", queueDepthFlag)
+		}
+	})
+	for _, name := range vmNames {
+		c.WaitUntil(name+" has filled its disk", func() bool { return c.GetGuestStatus(name).Phase == apiv1.GuestPhase_GUEST_PHASE_RUNNING })
+	}
+	countRequests := func() (requestCount uint64) {
+		for _, name := range vmNames {
+			requestCount += c.GetGuestStatus(name).CompletedCount
+		}
+		return requestCount
+	}
+	overwriteData := func(stage string) {
+		startTime, startCount, requestCount := time.Now(), countRequests(), vmCount*diskMiB<<10 / *overwriteKiB
+		c.WaitUntil("the guests have written the size of their disks", func() bool { return countRequests() >= startCount+requestCount })
+		var status unix.Statfs_t
+		require.NoError(t, unix.Statfs(stores[0].DataDirectory, &status))
+		t.Logf("%s: %.0f writes a second; files take %d%% of the capacity", stage, float64(requestCount)/time.Since(startTime).Seconds(), 100-100*status.Bavail/status.Blocks)
+	}
+
+	overwriteData("release")
+	for _, node := range c.Nodes {
+		before := c.GetStore(node)
+		c.upgradeNode(node.Name)
+		if node.Role == pki.RoleStore {
+			require.GreaterOrEqual(t, before.UsedBytes, vmCount*diskMiB<<20)
+			require.Equal(t, before.Incarnation, c.GetStore(node).Incarnation, "%s has not kept its data", node.Name)
+		}
+		c.WaitForRequests(vmNames[0], 100)
+	}
+	c.waitForFeatures()
+	for round := range *roundCount {
+		overwriteData(fmt.Sprint("round ", round))
+	}
+	c.FinishAndCheck(vmNames...)
+}
