@@ -1,4 +1,5 @@
-//go:build testhooks
+// These tests search thousands of seeds on one goroutine, where the race detector finds nothing.
+//go:build testhooks && !race
 
 package storetest_test
 
