@@ -90,7 +90,9 @@ func TestWavesDuringPowerLossAndRebalance(t *testing.T) {
 		runWavesUntil("a wave has ended without "+node.Name, func(_, _ uint64) bool { return true })
 		c.startStores(node)
 	}
-	runWavesUntil("the rebalance has ended", func(movedBytes, remainingBytes uint64) bool { return movedBytes >= expectedBytes && remainingBytes == 0 })
+	runWavesUntil("the rebalance has ended", func(movedBytes, remainingBytes uint64) bool {
+		return movedBytes >= expectedBytes && remainingBytes == 0
+	})
 	c.waitForRedundancy()
 	c.WaitUntil("every segment has exactly three replicas, which all vote", func() bool {
 		stores, err := c.Operator.ListAllStores(c.Context, &apiv1.ListStoresRequest{})

@@ -326,6 +326,7 @@ func TestScrubCoversUnsettledBacklogAcrossCrashes(t *testing.T) {
 }
 
 func TestFullLogWithLostCommitsStartsAfterInterruptedBoots(t *testing.T) {
+	skipInRaceBuild(t)
 	full := newFullLog(t)
 	for block := range uint64(3000) {
 		require.NoError(t, full.tryWrite(block*7%full.blockCount, PurposeGuest))

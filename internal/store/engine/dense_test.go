@@ -9,6 +9,7 @@ import (
 
 // The chunks of TestCrashRecoveryMatchesModel are so sparse that each has one index page.
 func TestCrashRecoveryWithSeveralIndexPagesPerChunk(t *testing.T) {
+	skipInRaceBuild(t)
 	sparseStarts := clusterStarts
 	t.Cleanup(func() { clusterStarts = sparseStarts })
 	clusterStarts = nil

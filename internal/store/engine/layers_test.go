@@ -16,6 +16,7 @@ var hasRandomCuts bool
 
 // TestWithCuts repeats the randomized tests with segments that have layers.
 func TestWithCuts(t *testing.T) {
+	skipInRaceBuild(t)
 	hasRandomCuts = true
 	t.Cleanup(func() { hasRandomCuts = false })
 	for _, cacheBytes := range []int64{0, eagerCacheBytes} {

@@ -94,6 +94,7 @@ func TestRepairAddsBlocksUpToItsOwnLimit(t *testing.T) {
 }
 
 func TestFullLogBootsAndDeletesAfterAnyCrash(t *testing.T) {
+	skipInRaceBuild(t)
 	l, random := newFullLog(t), rand.New(rand.NewPCG(1, 0))
 	otherKey := SegmentKey{Disk: 8}
 	var err error

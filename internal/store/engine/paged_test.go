@@ -27,6 +27,7 @@ const (
 
 // TestWithPagedIndex repeats the tests whose index would otherwise fit in memory.
 func TestWithPagedIndex(t *testing.T) {
+	skipInRaceBuild(t)
 	for cacheBytes, tests := range map[int64][]func(*testing.T){
 		eagerCacheBytes: {
 			TestCrashRecoveryMatchesModel, TestEqualSeedsGiveEqualFiles, TestOneDamagedMetadataPageLosesNothing,
@@ -179,6 +180,7 @@ func TestMissingFileOfPagedDataKeepsEveryVersion(t *testing.T) {
 }
 
 func TestNodeThatIs60PercentFullStaysWithin140PercentOfItsData(t *testing.T) {
+	skipInRaceBuild(t)
 	const fileBytes, blockCount = 256 << 10, 12 * ChunkBlocks
 	system := NewMemoryFileSystem()
 	system.SetCapacity(blockCount * pageBytes * 100 / 60)

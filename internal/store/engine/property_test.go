@@ -16,6 +16,15 @@ import (
 
 var seedCount = flag.Uint64("seeds", 20, "number of seeds of TestCrashRecoveryMatchesModel")
 
+var isRaceBuild bool
+
+// skipInRaceBuild is for a long test that starts no goroutine.
+func skipInRaceBuild(t *testing.T) {
+	if isRaceBuild {
+		t.Skip("it runs on one goroutine")
+	}
+}
+
 // crashRun applies random operations, faults and crashes to an engine and to the model.
 type crashRun struct {
 	t         *testing.T

@@ -2,5 +2,5 @@
 
 package engine
 
-// The race detector slows the seeded crash tests tenfold, and finds nothing in their one goroutine.
-func init() { *seedCount = 3 }
+// The race detector slows the crash tests tenfold, and finds nothing in their one goroutine.
+func init() { *seedCount, isRaceBuild = 3, true }

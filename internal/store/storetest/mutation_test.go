@@ -1,5 +1,4 @@
-// These tests search thousands of seeds on one goroutine, where the race detector finds nothing.
-//go:build testhooks && !race
+//go:build testhooks
 
 package storetest_test
 
