@@ -48,6 +48,7 @@ type agent struct {
 	descriptors   descriptorBudget
 	floors        *floorTable
 	qemuSupport   qemuSupportReporter
+	libvirt       libvirtLink
 	succession    succession
 	// isConnected is true while a controller answers.
 	isConnected atomic.Bool
@@ -96,6 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a.storePool = pool.New(pool.Config{Transport: config.Transport, Verifier: a.succession.wrapVerifier(config.Credentials.GrantVerifier()), Logger: config.Logger})
 	a.bufferBudget = blk.NewBudget(blk.DefaultBudgetBytes)
+	config.libvirt = a.libvirt.createDriver(config)
 	a.network = a.newNetworkDriver(newDriver(config))
 	a.driver = successorDriver{Driver: a.network, succession: &a.succession}
 	a.endpoint = migration.NewEndpoint(migration.Config{
@@ -114,6 +116,9 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	if err := a.adoptGuests(ctx); err != nil {
+		return err
+	}
+	if err := a.libvirt.start(ctx); err != nil {
 		return err
 	}
 	a.logger.Info("host agent started", "boot_id", formatID(runtime.bootID), "address", config.AdvertiseAddress)
@@ -212,6 +217,7 @@ func (a *agent) attachSession(session *controlSession) *nodepb.HostHello {
 	}
 	a.addDamageToHello(hello)
 	a.addVMMsToHello(session, hello)
+	a.libvirt.addToHello(session, hello)
 	return hello
 }
 

@@ -13,6 +13,8 @@ func (a *agent) handleCommand(session *controlSession, command *nodepb.HostComma
 	reply := handoff.NewReplySender(command, session.enqueue)
 	if peers := command.GetSetNetworkPeers(); peers != nil {
 		a.setNetworkPeers(session, peers)
+	} else if answer := command.GetDomainAnswer(); answer != nil {
+		a.libvirt.driver.HandleAnswer(answer)
 	} else if command.GetWatchQemuSupport() != nil {
 		a.watchQEMUSupport(session)
 	} else if err := a.executeCommand(command, reply); err != nil {

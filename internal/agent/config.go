@@ -21,6 +21,7 @@ import (
 	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/vmm/libvirt"
 	"drainless/internal/vmm/process/sandbox"
 	"drainless/internal/vmm/qemu"
 )
@@ -62,6 +63,9 @@ type Config struct {
 	MachineID                 origin.MachineID
 	Labels                    map[string]string
 	Networks                  map[string]string
+	LibvirtURI                string
+	// libvirt is set by Run.
+	libvirt *libvirt.Driver
 }
 
 // BindFlags declares the agent's flags and their defaults.
@@ -86,6 +90,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.FailureDomain, "failure-domain", "", "failure domain, such as a rack (default: the host's name)")
 	c.MachineID.BindFlag(flags)
 	flags.StringToStringVar(&c.Labels, "label", nil, "label as key=value; repeatable")
+	flags.StringVar(&c.LibvirtURI, "libvirt-uri", "", "serve VMs that libvirt owns; the URI at which other hosts' libvirt reaches this one, such as qemu+tls://HOST/system")
 	flags.StringToStringVar(&c.Networks, "network", nil, "network for NICs, as NAME=bridge:INTERFACE or NAME=program:PATH; repeatable")
 	flags.BoolVar(&c.IsReplacement, "replace", false, "take the guests over from the agent that runs on --runtime-directory, without stalling their disks")
 	flags.BoolVar(&c.IsDetached, "detach", false, "with --replace, start the new agent in the background, and exit once it serves")
@@ -115,6 +120,9 @@ func (c *Config) applyDefaults() error {
 	}
 	if _, err := network.ParseNetworks(c.Networks); err != nil {
 		return err
+	}
+	if err := libvirt.CheckURI(c.LibvirtURI); err != nil {
+		return fmt.Errorf("--libvirt-uri: %w", err)
 	}
 	for _, path := range c.Sandbox.SharedPaths {
 		if _, err := os.Stat(path); err != nil {

@@ -26,7 +26,9 @@ func (a *agent) newDirectory(vmID uint64, grantNumber uint32, logger *slog.Logge
 	path := a.runtime.getCopyPath(vmID, grantNumber)
 	disks := volume.NewDirectory(path, a.storePool, logger)
 	disks.TakeConnection = func(slot int) *vhostuser.InheritedConnection { return a.succession.takeConnection(path, slot) }
-	return &instanceDirectory{Directory: disks, path: path, descriptors: &a.descriptors}
+	directory := &instanceDirectory{Directory: disks, path: path, descriptors: &a.descriptors}
+	disks.GetSocketPrefix = directory.getSocketPrefix
+	return directory
 }
 
 func (d *instanceDirectory) GetPath() string { return d.path }

@@ -42,6 +42,7 @@ func newDriversConfig(config Config) drivers.Config {
 	return drivers.Config{
 		Standin: standin.Config{GuestBinary: config.GuestBinary, HistoryDirectory: config.HistoryDirectory, Sandbox: config.Sandbox},
 		QEMU:    config.QEMU,
+		Libvirt: config.libvirt,
 	}
 }
 

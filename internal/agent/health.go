@@ -59,6 +59,9 @@ const probeVMID = 0
 // checkVMM launches a paused VMM with one disk that has no storage, and destroys it.
 // After a crash, the next agent destroys it as an orphan.
 func (a *agent) checkVMM(ctx context.Context, spec *apiv1.VmSpec) (err error) {
+	if spec.GetLibvirt() != nil {
+		return a.libvirt.driver.CheckHealth(ctx)
+	}
 	config := a.config
 	config.HistoryDirectory = ""
 	driver, directory := newDriver(config), a.newDirectory(probeVMID, rand.Uint32(), a.logger)

@@ -25,34 +25,39 @@ func newDiskImportCommand() *cobra.Command {
 	overwrite := command.Flags().Bool("overwrite", false, "replace the contents of an existing disk that is not in use")
 	isRaw := command.Flags().Bool("raw", false, "copy the bytes of FILE, without converting or checking them")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
-		source, err := openImageSource(command, arguments[1], *isRaw)
-		if err != nil {
-			return NewUsageError(err)
+		request.Name = arguments[0]
+		return importDisk(command, client, request, arguments[1], *isRaw, *overwrite)
+	})
+}
+
+func importDisk(command *cobra.Command, client *apiclient.Client, request *apiv1.CreateDiskRequest, path string, isRaw, overwrite bool) error {
+	source, err := openImageSource(command, path, isRaw)
+	if err != nil {
+		return NewUsageError(err)
+	}
+	file, imageBytes := source.File, source.SizeBytes
+	defer file.Close()
+	request.SizeBytes = cmp.Or(request.SizeBytes, uint64(imageBytes+vdisk.BlockBytes-1)&^(vdisk.BlockBytes-1))
+	if request.SizeBytes < uint64(imageBytes) {
+		return FormatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, path, imageBytes)
+	}
+	if err = createDiskForImport(command.Context(), client, request, source); status.Code(err) == codes.AlreadyExists && !overwrite {
+		err = fmt.Errorf("disk %q already exists; pass --overwrite to replace its contents", request.Name)
+	} else if status.Code(err) == codes.AlreadyExists {
+		err = checkExistingDiskSize(command, client, request)
+	}
+	if err != nil {
+		return err
+	}
+	return copyDisk(command, client, request.Name, "Imported", source, func(_ *apiv1.Disk, disk *image.Disk, progress *image.Progress) error {
+		err := disk.Import(file, imageBytes, progress)
+		if err == nil {
+			err = source.CheckUnchanged(command.Context())
 		}
-		file, imageBytes := source.File, source.SizeBytes
-		defer file.Close()
-		request.Name, request.SizeBytes = arguments[0], cmp.Or(request.SizeBytes, uint64(imageBytes+vdisk.BlockBytes-1)&^(vdisk.BlockBytes-1))
-		if request.SizeBytes < uint64(imageBytes) {
-			return FormatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, arguments[1], imageBytes)
+		if err != nil && progress.DoneBytes.Load() > 0 {
+			PrintProgress(command, "Disk %s is incomplete. Import it again with --overwrite, or delete it.", request.Name)
 		}
-		if err = createDiskForImport(command.Context(), client, request, source); status.Code(err) == codes.AlreadyExists && !*overwrite {
-			err = fmt.Errorf("disk %q already exists; pass --overwrite to replace its contents", request.Name)
-		} else if status.Code(err) == codes.AlreadyExists {
-			err = checkExistingDiskSize(command, client, request)
-		}
-		if err != nil {
-			return err
-		}
-		return copyDisk(command, client, request.Name, "Imported", source, func(_ *apiv1.Disk, disk *image.Disk, progress *image.Progress) error {
-			err := disk.Import(file, imageBytes, progress)
-			if err == nil {
-				err = source.CheckUnchanged(command.Context())
-			}
-			if err != nil && progress.DoneBytes.Load() > 0 {
-				PrintProgress(command, "Disk %s is incomplete. Import it again with --overwrite, or delete it.", request.Name)
-			}
-			return err
-		})
+		return err
 	})
 }
 

@@ -12,17 +12,21 @@ import (
 
 const defaultQEMUMemoryBytes = 512 << 20
 
-// qemuFlags are --vmm, and the flags of vm create that apply only to QEMU.
+// qemuFlags are --vmm, and the flags of vm create that apply only to QEMU or to libvirt.
 type qemuFlags struct {
 	vmm, accelerator, firmware *choiceValue
 	cloudInit                  *cloudInitFlags
-	flags                      *pflag.FlagSet
+	flags, libvirtFlags        *pflag.FlagSet
+	libvirt                    apiv1.LibvirtSpec
 	spec                       apiv1.QemuSpec
 }
 
 func bindQEMUFlags(flags *pflag.FlagSet) *qemuFlags {
-	f := &qemuFlags{vmm: newChoiceValue("standin", "qemu"), accelerator: newChoiceValue("kvm", "tcg"), flags: pflag.NewFlagSet("qemu", pflag.ContinueOnError)}
-	flags.Var(f.vmm, "vmm", "virtual machine monitor: standin or qemu; required with --attach")
+	f := &qemuFlags{vmm: newChoiceValue("standin", "qemu", "libvirt"), accelerator: newChoiceValue("kvm", "tcg"), flags: pflag.NewFlagSet("qemu", pflag.ContinueOnError)}
+	flags.Var(f.vmm, "vmm", "virtual machine monitor: standin, qemu or libvirt; required with --attach")
+	f.libvirtFlags = pflag.NewFlagSet("libvirt", pflag.ContinueOnError)
+	f.libvirtFlags.BoolVar(&f.libvirt.IsMovedExternally, movedExternallyFlag, false, "with --vmm libvirt: "+movedExternallyUsage)
+	flags.AddFlagSet(f.libvirtFlags)
 	f.flags.Var(f.accelerator, "accelerator", "QEMU's accelerator: kvm, or tcg for software emulation")
 	f.flags.StringVar(&f.spec.CpuModel, "cpu-model", "", fmt.Sprintf(
 		"QEMU's CPU model as NAME[,+FEATURE][,-FEATURE], which every host of the VM must support in full (default: %s, or %s with tcg)", apiv1.DefaultKVMCPUModel, apiv1.DefaultTCGCPUModel))
@@ -35,14 +39,18 @@ func bindQEMUFlags(flags *pflag.FlagSet) *qemuFlags {
 	return f
 }
 
-// applyVMM makes the VM a QEMU VM if --vmm says so, and refuses the other VMM's flags.
+// applyVMM gives the VM the VMM of --vmm, and refuses the flags of the others.
 func (f *vmSpecFlags) applyVMM() (err error) {
 	if len(f.existingDisks) > 0 && !f.flags.Changed("vmm") {
 		return FormatUsageError("--attach needs --vmm: pass --vmm qemu to boot from disk %q, or --vmm standin to let a test workload overwrite it", f.existingDisks[0])
 	}
-	otherFlags := f.qemu.flags
-	if f.qemu.vmm.value == "qemu" {
-		otherFlags = f.workloadFlags
+	switch f.qemu.vmm.value {
+	case "libvirt":
+		if !f.flags.Changed("memory") {
+			return FormatUsageError("--vmm libvirt needs --memory, with that of the domain")
+		}
+		f.vm.Vmm = &apiv1.VmSpec_Libvirt{Libvirt: &f.qemu.libvirt}
+	case "qemu":
 		spec := &f.qemu.spec
 		spec.Accelerator = apiv1.Accelerator(apiv1.Accelerator_value["ACCELERATOR_"+strings.ToUpper(f.qemu.accelerator.value)])
 		if f.qemu.firmware.value == "uefi" {
@@ -56,11 +64,13 @@ func (f *vmSpecFlags) applyVMM() (err error) {
 		}
 		f.vm.Vmm = &apiv1.VmSpec_Qemu{Qemu: spec}
 	}
-	otherFlags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Changed {
-			err = FormatUsageError("--%s does not apply to --vmm %s", flag.Name, f.qemu.vmm.value)
-		}
-	})
+	for vmm, flags := range map[string]*pflag.FlagSet{"standin": f.workloadFlags, "qemu": f.qemu.flags, "libvirt": f.qemu.libvirtFlags} {
+		flags.VisitAll(func(flag *pflag.Flag) {
+			if flag.Changed && vmm != f.qemu.vmm.value {
+				err = FormatUsageError("--%s does not apply to --vmm %s", flag.Name, f.qemu.vmm.value)
+			}
+		})
+	}
 	return err
 }
 

@@ -115,6 +115,7 @@ func NewCommands() []*cobra.Command {
 		newMigrationCommand(),
 		newStoreCommand(),
 		newControllerCommand(),
+		newLibvirtCommand(),
 		newDelegatedCommand(TestingProgram, "demo", "Evacuate a host with draining and without, and compare the two"),
 		newDelegatedCommand(TestingProgram, "bench", "Run a scenario on a real cluster, check its history and report its figures"),
 		newDelegatedCommand(TestingProgram, "check", "Check a recorded history against the promises"),

@@ -24,7 +24,7 @@ func newVMCommand() *cobra.Command {
 }
 
 func newVMCreateCommand() *cobra.Command {
-	command, setRun := newOperatorCommand("create NAME", "Create and start a QEMU VM, or a stand-in VM with a database-like workload")
+	command, setRun := newOperatorCommand("create NAME", "Create and start a QEMU VM or a stand-in VM, or register a domain of libvirt")
 	specFlags := bindVMSpecFlags(command.Flags())
 	request := &apiv1.CreateVmRequest{}
 	command.Flags().StringVar(&request.Host, "host", "", "host of the VM (default: the controller's choice)")
@@ -109,6 +109,7 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	default:
 		fields.addField("Host", vm.Host+" (disconnected)")
 	}
+	addLibvirtFields(&fields, vm.Spec.GetLibvirt())
 	addQEMUFields(&fields, vm.Spec.GetQemu(), guest.GetQemuMachine())
 	fields.addField("Memory", formatBytes(vm.Spec.MemoryBytes))
 	fields.addField("vCPUs", vm.Spec.VcpuCount)

@@ -52,7 +52,7 @@ func (o *ownerInstance) prepareTaps(isIncoming bool) (err error) {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(addGuestHooks(link), netlink.LinkSetTxQLen(link, tapQueueLength)); err != nil {
+		if err := errors.Join(removeNoqueue(link), addGuestHooks(link), netlink.LinkSetTxQLen(link, tapQueueLength)); err != nil {
 			return err
 		}
 	}
@@ -66,6 +66,17 @@ func (o *ownerInstance) prepareTaps(isIncoming bool) (err error) {
 		port.mirror.runAfterReading(func() { _ = port.mirror.injectFrame(placeholderFrame) }) // A failure costs at most one frame.
 	}
 	return nil
+}
+
+// removeNoqueue makes room for the root qdisc of addGuestHooks. libvirt gives a tap without a rate limit the qdisc noqueue.
+func removeNoqueue(link netlink.Link) error {
+	qdiscs, err := netlink.QdiscList(link)
+	for _, qdisc := range qdiscs {
+		if attributes := qdisc.Attrs(); qdisc.Type() == "noqueue" && attributes.Parent == netlink.HANDLE_ROOT && attributes.Handle != 0 {
+			return netlink.QdiscDel(qdisc)
+		}
+	}
+	return err
 }
 
 func (o *ownerInstance) hasTaps() bool {

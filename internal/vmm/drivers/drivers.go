@@ -10,6 +10,8 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/libvirt"
+	"drainless/internal/vmm/libvirt/domainxml"
 	"drainless/internal/vmm/qemu"
 	"drainless/internal/vmm/standin"
 )
@@ -18,12 +20,17 @@ import (
 type Config struct {
 	Standin standin.Config
 	QEMU    qemu.Config
+	// Libvirt may be nil, which launches no domain.
+	Libvirt *libvirt.Driver
 }
 
 // ValidateSpec returns an error if the VMM that spec names cannot run it.
 func ValidateSpec(spec *apiv1.VmSpec) error {
 	if err := spec.ValidateNICs(); err != nil {
 		return err
+	}
+	if spec.GetLibvirt() != nil {
+		return domainxml.ValidateSpec(spec)
 	}
 	if spec.GetQemu() != nil {
 		return cmp.Or(qemu.ValidateSpec(spec), qemu.CheckBootMemory(spec))
@@ -47,17 +54,26 @@ func MinimizeSpec(spec *apiv1.VmSpec) *apiv1.VmSpec {
 		machine.Kernel, machine.Initrd, machine.KernelCommandLine = "", "", ""
 		minimal.Vmm = &apiv1.VmSpec_Qemu{Qemu: machine}
 	}
+	if spec.GetLibvirt() != nil {
+		minimal.Vmm = &apiv1.VmSpec_Libvirt{Libvirt: &apiv1.LibvirtSpec{}}
+	}
 	return minimal
 }
 
-type selector struct{ standin, qemu vmm.Driver }
+type selector struct{ standin, qemu, libvirt vmm.Driver }
 
 // New returns a Driver that runs each VM on the VMM that its spec names.
 func New(config Config) vmm.Driver {
-	return &selector{standin: standin.New(config.Standin), qemu: qemu.New(config.QEMU)}
+	if config.Libvirt == nil {
+		config.Libvirt = libvirt.New(libvirt.Config{})
+	}
+	return &selector{standin: standin.New(config.Standin), qemu: qemu.New(config.QEMU), libvirt: config.Libvirt}
 }
 
 func (s *selector) selectDriver(spec *apiv1.VmSpec) vmm.Driver {
+	if spec.GetLibvirt() != nil {
+		return s.libvirt
+	}
 	if spec.GetQemu() != nil {
 		return s.qemu
 	}
@@ -82,5 +98,5 @@ func (s *selector) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, 
 
 // Destroy asks every VMM, because the directory of an orphan may have no spec.
 func (s *selector) Destroy(directory string) error {
-	return errors.Join(s.standin.Destroy(directory), s.qemu.Destroy(directory))
+	return errors.Join(s.standin.Destroy(directory), s.qemu.Destroy(directory), s.libvirt.Destroy(directory))
 }

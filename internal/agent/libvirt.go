@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/vmm/libvirt"
+	"drainless/internal/vmm/libvirt/daemon"
+)
+
+const (
+	domainListInterval = 250 * time.Millisecond
+	maxDomainNameBytes = 100
+)
+
+// libvirtLink connects the libvirt driver to the controller. It reports the host's domains
+// without --libvirt-uri too, since a reboot would end them all the same.
+type libvirtLink struct {
+	driver         *libvirt.Driver
+	isEnabled      bool
+	stateDirectory string
+
+	mutex sync.Mutex
+	// session is the latest one, or nil, and has had report.
+	session *controlSession
+	report  *nodepb.LibvirtReport
+}
+
+func (l *libvirtLink) createDriver(config Config) *libvirt.Driver {
+	l.isEnabled, l.stateDirectory = config.LibvirtURI != "", daemon.StateDirectory
+	l.driver = libvirt.New(libvirt.Config{URI: config.LibvirtURI, AllowsUnsafeVMMs: config.QEMU.AllowsUnsafeVMMs, SendRequest: l.sendRequest})
+	return l.driver
+}
+
+// start follows the restore of the VMs, so that no hook finds one missing.
+func (l *libvirtLink) start(ctx context.Context) error {
+	go func() {
+		for clock.Sleep(ctx, domainListInterval) == nil {
+			l.reportChange()
+		}
+	}()
+	if !l.isEnabled {
+		return nil
+	}
+	return l.driver.Listen(ctx)
+}
+
+func (l *libvirtLink) sendRequest(request *nodepb.DomainRequest) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_DomainRequest{DomainRequest: request}})
+}
+
+func (l *libvirtLink) buildReport() *nodepb.LibvirtReport {
+	names, err := daemon.ListDomains(l.stateDirectory)
+	report := &nodepb.LibvirtReport{IsEnabled: l.isEnabled, DomainCount: uint32(len(names))}
+	if err != nil {
+		report.Error = err.Error()
+	} else if len(names) > 0 {
+		report.FirstDomainName = strings.ToValidUTF8(names[0][:min(len(names[0]), maxDomainNameBytes)], "?")
+	}
+	return report
+}
+
+func (l *libvirtLink) addToHello(session *controlSession, hello *nodepb.HostHello) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.session, l.report = session, l.buildReport()
+	if proto.Size(l.report) > 0 {
+		hello.Libvirt = l.report
+	}
+}
+
+func (l *libvirtLink) reportChange() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if report := l.buildReport(); !proto.Equal(report, l.report) {
+		l.report = report
+		l.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_Libvirt{Libvirt: report}})
+	}
+}
+
+// getSocketPrefix implements volume.Directory.GetSocketPrefix.
+func (d *instanceDirectory) getSocketPrefix() string {
+	if assignment, _ := d.LoadAssignment(); assignment.GetSpec().GetLibvirt() != nil { // The disks are opened only with an assignment.
+		return libvirt.GetSocketPrefix(d.path)
+	}
+	return ""
+}

@@ -1,0 +1,215 @@
+package libvirt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	golibvirt "github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/vmm"
+	"drainless/internal/vmm/libvirt/daemon"
+	"drainless/internal/vmm/process"
+)
+
+// reasonMigrated is the reason of the hook "release" on the source of a finished migration.
+const reasonMigrated = "migrated"
+
+// instance implements vmm.Instance and vmm.TapOwner. Driver.mutex guards the fields after exited.
+type instance struct {
+	driver    *Driver
+	config    vmm.Config
+	isAdopted bool
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// maintenanceRequests has room for one signal.
+	maintenanceRequests chan struct{}
+	exited              chan struct{}
+
+	saved savedState
+	// start is the hook that was waiting at the Launch, or nil.
+	start *pendingStart
+	// pid is zero until libvirt has registered the process.
+	pid                     int
+	isRestored, isDestroyed bool
+	onTaps                  func()
+	// endReason is libvirt's, and is empty until the hook "release".
+	endReason                   string
+	hasProcessExited, hasExited bool
+	// hasProcess and mayReceive are the progress of an incoming migration.
+	hasProcess, mayReceive bool
+	// isMigrating is true from PrepareMigration until EndMigration, and isHandedOver from the pause until a Resume.
+	isMigrating, isHandedOver bool
+	// job is the migration that this agent has requested of libvirt, or nil.
+	job *migrationJob
+}
+
+func (d *Driver) newInstance(config vmm.Config, saved savedState) *instance {
+	i := &instance{
+		driver: d, config: config, saved: saved, isAdopted: saved.UUID != uuid.Nil, onTaps: func() {},
+		maintenanceRequests: make(chan struct{}, 1), exited: make(chan struct{}),
+	}
+	i.ctx, i.cancel = context.WithCancel(context.Background())
+	config.Disks.SetStopsDrained(true)
+	go i.runMaintenance()
+	return i
+}
+
+func (i *instance) isClaimed() bool { return i.saved.UUID != uuid.Nil }
+
+func (i *instance) isUsable() bool { return !i.isDestroyed && !i.hasExited }
+
+// publishSockets points the paths in the domain's XML at this instance.
+func (i *instance) publishSockets() error {
+	for link, socket := range i.saved.SocketsByLink {
+		temporaryPath := link + ".new"
+		// The mode of the directory restricts the access to QEMU's group.
+		if err := errors.Join(os.Chmod(socket, 0o666), os.RemoveAll(temporaryPath), os.Symlink(socket, temporaryPath), os.Rename(temporaryPath, link)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *instance) useDomain(ctx context.Context, use func(*golibvirt.Libvirt, golibvirt.Domain) error) error {
+	var domain golibvirt.Domain
+	i.driver.read(func() { domain = i.saved.getDomain() })
+	return daemon.Use(ctx, func(client *golibvirt.Libvirt) error { return use(client, domain) })
+}
+
+// watchProcess reports the exit of a migrated source only after its attempt. libvirt ends the
+// source of a paused domain without a lease request, so the handoff may still be ahead.
+func (i *instance) watchProcess(pidfd *os.File) {
+	defer pidfd.Close()
+	defer context.AfterFunc(i.ctx, func() { pidfd.Close() })()
+	if process.WaitForExit(pidfd) != nil {
+		return
+	}
+	d := i.driver
+	d.update(func() {
+		i.hasProcessExited = true
+		i.saved.Gate.Destroy()
+	})
+	ctx, cancel := context.WithTimeout(i.ctx, releaseTimeout)
+	defer cancel()
+	_ = d.waitUntil(ctx, func() bool { return i.endReason != "" || i.isDestroyed }) // The reason is then unknown.
+	_ = d.waitUntil(i.ctx, func() bool { return i.endReason != reasonMigrated || !i.isMigrating || i.isDestroyed })
+	d.update(func() { i.markExited(i.endReason) })
+}
+
+// markExited needs the mutex.
+func (i *instance) markExited(reason string) {
+	if !i.hasExited {
+		i.hasExited, i.endReason = true, reason
+		i.saved.Gate.Destroy()
+		close(i.exited)
+	}
+}
+
+// Exited implements vmm.Process.
+func (i *instance) Exited() <-chan struct{} { return i.exited }
+
+// GetExitCause implements vmm.Process. An end that an operator or the guest has asked for counts as a power-off.
+func (i *instance) GetExitCause() (state apiv1.GuestState, cause error) {
+	i.driver.mutex.Lock()
+	defer i.driver.mutex.Unlock()
+	saved, reason := &i.saved, i.endReason
+	cause = fmt.Errorf("libvirt has ended the domain with the reason %.100q", reason)
+	switch {
+	case reason == "":
+		return state, errors.New("libvirt has given no reason")
+	case saved.IsIncoming && !saved.HasStarted:
+		return state, cause
+	case saved.ImageID != 0 && (reason == "saved" || i.isRestored && !saved.Gate.HasGranted) && !i.config.Disks.HasPendingRequests():
+		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, errors.New(nodepb.FormatSavedImage(saved.ImageID))
+	case reason == "shutdown" || reason == "destroyed" || reason == "saved" || !saved.IsIncoming && !saved.Gate.HasGranted:
+		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, cause
+	}
+	return state, cause
+}
+
+// Resume implements vmm.Process. It opens the gate, and waits for libvirt only to finish an incoming migration.
+func (i *instance) Resume(ctx context.Context) (err error) {
+	i.driver.update(func() {
+		i.saved.Gate.Open()
+		i.isHandedOver = false
+	})
+	waitErr := i.driver.waitUntil(ctx, func() bool {
+		isArriving := i.saved.IsIncoming && !i.saved.HasStarted
+		switch {
+		case isArriving && i.hasExited:
+			err = i.saved.Gate.GetResumeError()
+		case isArriving:
+			return false
+		case i.hasExited:
+			err = vmm.ErrNotRunning
+		case i.saved.Gate.HasGranted || i.saved.IsIncoming:
+			i.requestMaintenance()
+		}
+		return true
+	})
+	return errors.Join(err, waitErr)
+}
+
+// ForbidFirstStep implements vmm.Process.
+func (i *instance) ForbidFirstStep() (isForbidden bool) {
+	i.driver.update(func() { isForbidden = !i.saved.HasStarted && i.saved.Gate.ForbidFirstStep() })
+	return isForbidden
+}
+
+// RaisePriority implements vmm.Process. The priority of QEMU is libvirt's.
+func (*instance) RaisePriority() (lower func()) { return func() {} }
+
+// ControlGuest implements vmm.Process.
+func (i *instance) ControlGuest(ctx context.Context, request *nodepb.ControlCopy) (*apiv1.GuestStatus, error) {
+	if request.Action != apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED {
+		return nil, errors.New("libvirt owns the VM; use virsh")
+	}
+	// A call about the domain would wait for its hooks.
+	return &apiv1.GuestStatus{}, daemon.Use(ctx, func(*golibvirt.Libvirt) error { return nil })
+}
+
+// Shutdown implements vmm.Process.
+func (i *instance) Shutdown(ctx context.Context) error {
+	return i.useDomain(ctx, (*golibvirt.Libvirt).DomainShutdown)
+}
+
+// Close implements vmm.Process.
+func (i *instance) Close() error {
+	i.cancel()
+	i.driver.update(func() { delete(i.driver.instances, i.config.Directory) })
+	return nil
+}
+
+// NotifyTaps implements vmm.TapOwner.
+func (i *instance) NotifyTaps(onTaps func()) { i.driver.update(func() { i.onTaps = onTaps }) }
+
+// ListTaps implements vmm.TapOwner.
+func (i *instance) ListTaps() (taps []vmm.Tap) {
+	i.driver.read(func() {
+		for _, tap := range i.saved.Taps {
+			address, _ := net.ParseMAC(tap.Address) // libvirt has formatted it.
+			taps = append(taps, vmm.Tap{Name: tap.Name, Address: address})
+		}
+	})
+	return taps
+}
+
+// AnnounceAddresses implements vmm.Announcer. QEMU announces an incoming guest by itself.
+func (*instance) AnnounceAddresses(context.Context) error { return nil }
+
+// Describe implements vmm.Migrator.
+func (*instance) Describe() []byte { return nil }
+
+// GetMachine implements vmm.Migrator.
+func (*instance) GetMachine() *apiv1.QemuMachine { return nil }
+
+// GetSelfPauseTime implements vmm.Migrator.
+func (*instance) GetSelfPauseTime(context.Context) (time.Time, error) { return time.Time{}, nil }

@@ -1,0 +1,151 @@
+// Package leaseserver takes the role of virtlockd. libvirt requests a domain's leases before every
+// start of its vCPUs, and the server passes each request to the agent. It keeps no state, and a
+// domain without a lease needs no agent.
+package leaseserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/google/uuid"
+	xdr "github.com/stellar/go-xdr/xdr3"
+
+	"drainless/internal/vmm/libvirt/domainxml"
+	"drainless/internal/vmm/libvirt/hostapi"
+)
+
+// SocketPath is where libvirt expects virtlockd.
+const SocketPath = "/run/libvirt/virtlockd-sock"
+
+const (
+	// acquireTimeout covers a restart of the agent. The domain then stays paused.
+	acquireTimeout = 10 * time.Second
+	// registerTimeout is the longest delay that a frozen agent adds to the start of a domain.
+	registerTimeout = 5 * time.Second
+	// procedureIdentify is no procedure of virtlockd, which answers it with an error.
+	procedureIdentify = 0x646c
+)
+
+// Server answers libvirt.
+type Server struct {
+	AgentSocketPath string
+	Logger          *slog.Logger
+}
+
+// Run listens at socketPath until ctx ends.
+func (s *Server) Run(ctx context.Context, socketPath string) error {
+	if conn, err := net.Dial("unix", socketPath); err == nil {
+		return errors.Join(fmt.Errorf("another server listens at %s; if it is virtlockd, run 'systemctl mask --now virtlockd.socket virtlockd.service'", socketPath), conn.Close())
+	}
+	listener, err := hostapi.Listen(socketPath)
+	if err != nil {
+		return err
+	}
+	hostapi.Serve(ctx, listener, func(conn net.Conn) {
+		defer conn.Close()
+		if err := s.serveConnection(ctx, conn); !errors.Is(err, io.EOF) {
+			s.Logger.Warn("closed a connection", "error", err)
+		}
+	})
+	return nil
+}
+
+func (s *Server) serveConnection(ctx context.Context, conn net.Conn) error {
+	// The end of the connection cancels its current call.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	calls := make(chan message)
+	go func() {
+		for ctx.Err() == nil {
+			call, err := readMessage(conn)
+			if err != nil {
+				cancel(err)
+				return
+			}
+			select {
+			case calls <- call:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	var registered owner
+	for {
+		var call message
+		select {
+		case call = <-calls:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		h := call.header
+		if h.Program != programNumber || h.Version != programVersion || h.Type != typeCall {
+			return fmt.Errorf("the message has the header %+v, expected a call of program %#x in version %d", h, programNumber, programVersion)
+		}
+		h.Type, h.Status = typeReply, 0
+		reply := []any{&h}
+		if err := s.handleCall(ctx, h.Procedure, call.arguments, &registered); err != nil {
+			s.Logger.Warn("refused a call", "domain", registered.Name, "error", err)
+			h.Status, reply = statusError, append(reply, newRemoteError(err))
+		}
+		if err := writeMessage(conn, reply...); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) handleCall(ctx context.Context, procedure uint32, arguments *xdr.Decoder, registered *owner) error {
+	switch procedure {
+	case procedureRegister:
+		_, err := arguments.Decode(registered)
+		return err
+	case procedureRestrict:
+		// Only a domain's new process sends it. If that domain has a VM, the hook reports a failure of this call.
+		ctx, cancel := context.WithTimeout(ctx, registerTimeout)
+		defer cancel()
+		_ = hostapi.Call(ctx, s.AgentSocketPath, hostapi.Request{Operation: hostapi.Register, UUID: uuid.UUID(registered.UUID).String(), PID: int(registered.PID)})
+		return nil
+	case procedureAcquire:
+		var requested resource
+		if _, err := arguments.Decode(&requested); err != nil {
+			return err
+		}
+		return s.acquireLease(ctx, requested, int(registered.PID))
+	case procedureRelease, procedureIdentify:
+		return nil
+	}
+	return fmt.Errorf("the drainless lease server lacks procedure %d; 'drainless libvirt check' names the settings that it needs", procedure)
+}
+
+func (s *Server) acquireLease(ctx context.Context, requested resource, pid int) error {
+	if requested.LockspacePath != domainxml.LockspacePath {
+		return fmt.Errorf("the drainless lease server does not lock %.200q; set auto_disk_leases = 0 in qemu-lockd.conf, and use no other lease", requested.Key)
+	}
+	vmID, err := domainxml.ParseKey(requested.Key)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, acquireTimeout)
+	defer cancel()
+	return hostapi.CallWithRetries(ctx, s.AgentSocketPath, hostapi.Request{Operation: hostapi.Acquire, PID: pid, VMID: vmID})
+}
+
+// Identify returns an error unless a Server answers at socketPath.
+func Identify(socketPath string) error {
+	conn, err := net.Dial("unix", socketPath)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(registerTimeout)), writeMessage(conn, header{Program: programNumber, Version: programVersion, Procedure: procedureIdentify})); err != nil {
+		return err
+	}
+	reply, err := readMessage(conn)
+	if err == nil && reply.Status == statusError {
+		return fmt.Errorf("the server at %s is virtlockd", socketPath)
+	}
+	return err
+}

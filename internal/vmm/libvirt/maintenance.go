@@ -1,0 +1,80 @@
+package libvirt
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	golibvirt "github.com/digitalocean/go-libvirt"
+
+	"drainless/internal/platform/clock"
+	"drainless/internal/vmm/libvirt/domainxml"
+)
+
+const maintenanceInterval = 250 * time.Millisecond
+
+var errJobOpen = errors.New("the domain has an open job")
+
+func (i *instance) requestMaintenance() {
+	select {
+	case i.maintenanceRequests <- struct{}{}:
+	default:
+	}
+}
+
+// runMaintenance makes the calls to libvirt that follow a start of the vCPUs or a failed attempt, and repeats them until they succeed.
+func (i *instance) runMaintenance() {
+	for {
+		select {
+		case <-i.maintenanceRequests:
+		case <-i.ctx.Done():
+			return
+		}
+		for i.useDomain(i.ctx, i.maintainDomain) != nil && clock.Sleep(i.ctx, maintenanceInterval) == nil {
+			continue
+		}
+	}
+}
+
+func (i *instance) maintainDomain(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+	var isOpen bool
+	if i.driver.read(func() { isOpen = i.saved.Gate.IsOpen() && !i.hasProcessExited }); !isOpen {
+		return nil // A Resume requests it again.
+	}
+	return errors.Join(i.replaceImageID(client, domain), resumeStrandedDomain(client, domain))
+}
+
+// replaceImageID outdates every image of the guest's memory so far, such as that of a snapshot.
+func (i *instance) replaceImageID(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+	imageID := max(1, rand.Uint64())
+	err := client.DomainSetMetadata(domain, int32(golibvirt.DomainMetadataElement), golibvirt.OptString{domainxml.FormatImageID(imageID)},
+		golibvirt.OptString{"drainless"}, golibvirt.OptString{domainxml.MetadataNamespace}, golibvirt.DomainAffectLive)
+	if err == nil {
+		i.driver.update(func() {
+			i.saved.ImageID = imageID
+			err = i.saveState()
+		})
+	}
+	return err
+}
+
+// resumeStrandedDomain resumes a source that libvirt has left paused, because it does not know
+// how the migration has ended or was denied the lease. A domain that an operator has paused stays so.
+func resumeStrandedDomain(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+	if hasJob, err := hasOpenJob(client, domain); err != nil {
+		return err
+	} else if hasJob {
+		return errJobOpen
+	}
+	state, reason, err := client.DomainGetState(domain, 0)
+	if pausedReason := golibvirt.DomainPausedReason(reason); err == nil && golibvirt.DomainState(state) == golibvirt.DomainPaused &&
+		(pausedReason == golibvirt.DomainPausedMigration || pausedReason == golibvirt.DomainPausedAPIError) {
+		return client.DomainResume(domain)
+	}
+	return err
+}
+
+func hasOpenJob(client *golibvirt.Libvirt, domain golibvirt.Domain) (bool, error) {
+	jobType, _, err := client.DomainGetJobStats(domain, 0)
+	return golibvirt.DomainJobType(jobType) != golibvirt.DomainJobNone, err
+}

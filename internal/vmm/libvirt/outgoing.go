@@ -1,0 +1,207 @@
+package libvirt
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	golibvirt "github.com/digitalocean/go-libvirt"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/handoff"
+	"drainless/internal/vmm"
+)
+
+const (
+	// confirmationTimeout is how long libvirt gets to end the source of a finished migration. An earlier kill would make it report a failure.
+	confirmationTimeout = 15 * time.Second
+	// downtimeDivisor leaves the rest of the pause to the devices and to libvirt's own calls.
+	downtimeDivisor = 8
+	abortTimeout    = 5 * time.Second
+)
+
+// migrationJob is a peer-to-peer migration.
+type migrationJob struct {
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
+}
+
+// PrepareMigration implements vmm.TapOwner.
+func (i *instance) PrepareMigration(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions) error {
+	i.driver.update(func() {
+		i.isMigrating = true
+		i.saved.Gate.BeginMigration()
+	})
+	isStartedByLibvirt, firstStep := options.Command.Options.GetIsStartedByLibvirt(), stepDescribe
+	if isStartedByLibvirt {
+		firstStep = stepExpectHook
+	}
+	var report loadReport
+	for isPermitted := false; !isPermitted; {
+		var barrierTime time.Time
+		var err error
+		if report, err = i.sendStep(stream, firstStep); err == nil {
+			barrierTime, isPermitted, err = stream.WaitForPausePermission(stepTimeout)
+		}
+		if err != nil {
+			return err
+		}
+		time.Sleep(time.Until(barrierTime))
+	}
+	if !isStartedByLibvirt {
+		if err := CheckURI(report.URI); err != nil {
+			return handoff.AttributeError(handoff.SideDestination, err)
+		}
+		job := &migrationJob{done: make(chan struct{})}
+		i.driver.update(func() { i.job = job })
+		go func(uri string) {
+			defer close(job.done)
+			job.err = i.useDomain(i.ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+				return performMigration(client, domain, uri, options)
+			})
+		}(report.URI)
+	}
+	for !report.HasProcess {
+		var err error
+		if report, err = i.sendStep(stream, stepAwaitProcess); err != nil {
+			return err
+		}
+	}
+	return i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+		hasJob, err := hasOpenJob(client, domain)
+		if err == nil && !hasJob {
+			return errors.New("the destination is receiving a domain that this host does not send")
+		}
+		return err
+	})
+}
+
+func performMigration(client *golibvirt.Libvirt, domain golibvirt.Domain, uri string, options vmm.MigrationOptions) error {
+	flags := golibvirt.MigrateLive | golibvirt.MigratePeer2peer
+	isPersistent, err := client.DomainIsPersistent(domain)
+	if isPersistent != 0 {
+		flags |= golibvirt.MigratePersistDest | golibvirt.MigrateUndefineSource
+	}
+	if strings.HasPrefix(uri, "qemu+tls:") {
+		flags |= golibvirt.MigrateTLS
+	}
+	// libvirt has no parameter for a lower limit.
+	if options.Command.Options.GetMaxThrottleOrDefault() >= apiv1.DefaultMaxThrottle {
+		flags |= golibvirt.MigrateAutoConverge
+	}
+	var parameters []golibvirt.TypedParam
+	if limit := options.Command.Options.GetBandwidthBytesPerSecond(); limit > 0 {
+		parameters = append(parameters, golibvirt.TypedParam{Field: golibvirt.MigrateParamBandwidth, Value: *golibvirt.NewTypedParamValueUllong(max(1, limit>>20))})
+	}
+	if err := cmp.Or(err, client.DomainMigrateSetMaxDowntime(domain, uint64(max(1, options.MaxPause.Milliseconds()/downtimeDivisor)), 0)); err != nil {
+		return err
+	}
+	_, err = client.DomainMigratePerform3Params(domain, golibvirt.OptString{uri}, parameters, nil, flags)
+	return err
+}
+
+// sendStep fails once libvirt has given up the migration on this host.
+func (i *instance) sendStep(stream vmm.Stream, next step) (report loadReport, err error) {
+	var job *migrationJob
+	if i.driver.read(func() { job, err = i.job, i.saved.Gate.CheckMigration() }); job != nil {
+		select {
+		case <-job.done:
+			err = cmp.Or(job.err, err)
+		default:
+		}
+	}
+	if err != nil {
+		return report, attributeToNeitherHost(err)
+	}
+	if err := stream.SendChunk([]byte{byte(next)}); err != nil {
+		return report, err
+	}
+	encoded, err := stream.WaitForChunkAck()
+	if err == nil && len(encoded) > 0 { // A destination that has refused the attempt reports nothing.
+		if err = json.Unmarshal(encoded, &report); err != nil {
+			err = fmt.Errorf("decode the destination's report: %w", err)
+		}
+	}
+	return report, err
+}
+
+// Migrate implements vmm.Migrator. The agents' pause begins when the destination's libvirt asks for its lease.
+func (i *instance) Migrate(_ context.Context, stream vmm.Stream, _ vmm.MigrationOptions) (err error) {
+	startTime := time.Now()
+	i.config.Disks.SetStopsDrained(false)
+	stream.ReportRound()
+	for report := (loadReport{}); !report.IsLoaded; {
+		if report, err = i.sendStep(stream, stepStart); err != nil {
+			return err
+		}
+	}
+	i.driver.update(func() {
+		err = i.saved.Gate.CloseForHandoff()
+		i.isHandedOver = err == nil
+	})
+	if err != nil {
+		return attributeToNeitherHost(err)
+	}
+	if err := stream.BeginPause(); err != nil {
+		// The Machine has recorded no pause, so it calls no Resume.
+		return errors.Join(err, i.Resume(i.ctx))
+	}
+	if stopTime := i.config.Disks.GetStopTime(startTime); !stopTime.IsZero() {
+		stream.ReportSelfStop(stopTime)
+	}
+	return stream.ConfirmPause()
+}
+
+// EndMigration implements vmm.Migrator. It waits for its own job, with which the next one would collide.
+func (i *instance) EndMigration(ctx context.Context) error {
+	i.config.Disks.SetStopsDrained(true)
+	var job *migrationJob
+	var isHandedOver bool
+	i.driver.update(func() { job, isHandedOver, i.job, i.isMigrating = i.job, i.isHandedOver, nil, false })
+	if isHandedOver {
+		return nil
+	}
+	defer i.requestMaintenance()
+	for job != nil {
+		select {
+		case <-job.done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(maintenanceInterval):
+		}
+		abortCtx, cancel := context.WithTimeout(ctx, abortTimeout)
+		_ = i.useDomain(abortCtx, (*golibvirt.Libvirt).DomainAbortJob) // The job may have ended, or not begun.
+		cancel()
+	}
+	return nil
+}
+
+// waitForConfirmation precedes the kill of the process. The gate is closed, so the guest of a source stays paused.
+func (i *instance) waitForConfirmation() {
+	ctx, cancel := context.WithTimeout(i.ctx, confirmationTimeout)
+	defer cancel()
+	_ = i.driver.waitUntil(ctx, func() bool { return !i.isHandedOver || i.hasProcessExited || i.saved.Gate.HasRequest() }) // The kill follows either way.
+}
+
+// attributeToNeitherHost is for libvirt's failures, whose cause may be on either host.
+func attributeToNeitherHost(err error) error {
+	return handoff.AttributeError(apiv1.FailureSide_FAILURE_SIDE_UNSPECIFIED, err)
+}
+
+// uriPattern admits no parameter, since some of those name a program that the source would run.
+var uriPattern = regexp.MustCompile(`^(qemu\+(tls|tcp|ssh)://(\w[\w.-]*@)?[\w\[][\w.:\]-]*/system)?$`)
+
+// CheckURI returns an error unless uri is empty or a valid Config.URI.
+func CheckURI(uri string) error {
+	if !uriPattern.MatchString(uri) {
+		return fmt.Errorf("the URI is %.200q, expected qemu+tls://HOST/system, or the same with qemu+ssh or qemu+tcp", uri)
+	}
+	return nil
+}

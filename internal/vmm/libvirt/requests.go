@@ -1,0 +1,188 @@
+package libvirt
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"drainless/internal/vmm/libvirt/domainxml"
+	"drainless/internal/vmm/libvirt/gate"
+	"drainless/internal/vmm/libvirt/hostapi"
+	"drainless/internal/vmm/process"
+)
+
+const (
+	// leaseTimeout is below that of the lease server, so that libvirt gets the reason.
+	leaseTimeout = 8 * time.Second
+	// releaseTimeout bounds the time between the exit of QEMU and the hook "release", and that hook's wait.
+	releaseTimeout = 5 * time.Second
+)
+
+var errNoRight = errors.New("drainless: this host does not have the right to run the VM; 'drainless vm show' says which one has")
+
+func (d *Driver) handleRequest(ctx context.Context, request hostapi.Request) error {
+	switch request.Operation {
+	case hostapi.Ping:
+		return d.CheckHealth(ctx)
+	case hostapi.Register:
+		return d.registerProcess(request.UUID, request.PID)
+	case hostapi.Acquire:
+		return d.acquireLease(ctx, request.VMID, request.PID)
+	}
+	domain, err := domainxml.Parse(request.XML)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	switch request.Operation {
+	case hostapi.Migrate, hostapi.Restore:
+		return d.announceStart(domain, request.Operation == hostapi.Migrate)
+	case hostapi.Prepare:
+		return d.prepareDomain(ctx, domain)
+	case hostapi.Started:
+		return d.finishStart(ctx, domain)
+	case hostapi.Release:
+		d.releaseDomain(ctx, domain, request.Reason)
+		return nil
+	}
+	return fmt.Errorf("the operation %.100q is unknown", request.Operation)
+}
+
+// findByUUID needs the mutex. libvirt releases a domain before it prepares it again.
+func (d *Driver) findByUUID(id string) *instance {
+	return d.findInstance(func(i *instance) bool {
+		return i.isClaimed() && i.saved.UUID.String() == id && i.endReason == "" && !i.hasExited
+	})
+}
+
+func (d *Driver) registerProcess(id string, pid int) (err error) {
+	d.update(func() {
+		i := d.findByUUID(id)
+		if i == nil || i.pid != 0 || i.isDestroyed {
+			return
+		}
+		var pidfd *os.File
+		if err = process.Record(getPIDPath(i.config.Directory), pid); err == nil {
+			i.pid, pidfd, err = process.OpenRecorded(getPIDPath(i.config.Directory))
+		}
+		if pidfd != nil {
+			go i.watchProcess(pidfd)
+		}
+	})
+	return err
+}
+
+// acquireLease also waits for an instance that a restarted agent has yet to adopt.
+func (d *Driver) acquireLease(ctx context.Context, vmID uint64, pid int) error {
+	ctx, cancel := context.WithTimeout(ctx, leaseTimeout)
+	defer cancel()
+	var err error
+	if d.waitUntil(ctx, func() bool {
+		i := d.findInstance(func(i *instance) bool { return i.config.Spec.Id == vmID && i.pid == pid && pid != 0 })
+		if i == nil || ctx.Err() != nil { // A grant that libvirt never gets would leave in doubt whether the guest has run.
+			return false
+		}
+		hadRequest := i.saved.Gate.HasRequest()
+		var decision gate.Decision
+		if decision, err = i.requestLease(); decision != gate.Wait || !hadRequest {
+			d.notifyWaiters()
+		}
+		return decision != gate.Wait
+	}) != nil {
+		return errNoRight
+	}
+	return err
+}
+
+// requestLease needs the mutex.
+func (i *instance) requestLease() (gate.Decision, error) {
+	previous := i.saved
+	if !previous.Gate.HasGranted && !previous.Gate.HasRequest() && !i.isAdopted {
+		if err := i.checkProcess(); err != nil {
+			return gate.Deny, err
+		}
+	}
+	switch decision := i.saved.Gate.Request(); decision {
+	case gate.Wait:
+		return decision, nil
+	case gate.Deny:
+		return decision, errNoRight
+	}
+	if !previous.Gate.HasGranted {
+		i.saved.ImageID = 0 // The guest now leaves the state of any image from which it was restored.
+		if err := i.saveState(); err != nil {
+			i.saved = previous
+			return gate.Deny, err
+		}
+	}
+	if !i.saved.IsIncoming || i.saved.HasStarted {
+		i.requestMaintenance()
+	}
+	return gate.Grant, nil
+}
+
+// checkProcess needs the mutex. It keeps a guest that boots from taking the role of one that arrives, and the reverse.
+func (i *instance) checkProcess() error {
+	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", i.pid))
+	if loadsMemory := bytes.Contains(commandLine, []byte("\x00-incoming\x00")); err == nil && loadsMemory != (i.saved.IsIncoming || i.isRestored) {
+		return errors.New("drainless: QEMU was started for another operation than the hook announced, such as the revert to a snapshot; a start, migration or restore can be repeated")
+	}
+	return err
+}
+
+// finishStart holds an incoming migration until its source is ready.
+func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err error) {
+	var i *instance
+	var onTaps func()
+	d.update(func() {
+		switch i = d.findByUUID(domain.UUID); {
+		case i == nil:
+			err = errNoRight
+		case i.pid == 0:
+			err = errors.New("libvirt has not registered the domain with the lease server, so it could run on two hosts; run 'drainless libvirt check'")
+		default:
+			i.saved.Taps = domain.ListTaps()
+			onTaps, err = i.onTaps, cmp.Or(i.checkProcess(), i.saveState())
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if onTaps(); !i.config.IsIncoming {
+		return nil
+	}
+	d.update(func() { i.hasProcess = true })
+	var isStarted bool
+	err = d.waitUntil(ctx, func() bool {
+		isStarted = i.mayReceive
+		return isStarted || !i.isUsable()
+	})
+	if !isStarted {
+		return errors.Join(errors.New("the source has not begun the handoff; 'drainless migration list' has the reason"), err)
+	}
+	go i.watchIncoming()
+	return nil
+}
+
+// releaseDomain returns once the copy has ended, so that the next start finds the VM stopped.
+func (d *Driver) releaseDomain(ctx context.Context, domain *domainxml.Domain, reason string) {
+	var i *instance
+	d.update(func() {
+		if i = d.findByUUID(domain.UUID); i != nil {
+			if i.endReason = cmp.Or(reason, "unknown"); i.pid == 0 {
+				i.markExited(i.endReason)
+			}
+		}
+	})
+	if i == nil || reason == reasonMigrated {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	_ = d.waitUntil(ctx, func() bool { return d.instances[i.config.Directory] != i || i.isMigrating }) // The next start then waits.
+}

@@ -1,0 +1,152 @@
+package libvirt
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/google/uuid"
+
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/vmm/libvirt/domainxml"
+)
+
+const (
+	// startTimeout bounds each wait of a hook, and the time from a claim until libvirt has a process.
+	startTimeout    = 30 * time.Second
+	requestInterval = 100 * time.Millisecond
+	// refusalDelay is how long a refused request is repeated, since the controller may not know yet that the domain has ended elsewhere.
+	refusalDelay = 2 * time.Second
+)
+
+// announcement is from the hook "migrate" or "restore", which precedes "prepare". If libvirt
+// fails between the two, it is taken for the next start, which checkProcess then refuses.
+type announcement struct {
+	isIncoming bool
+	imageID    uint64
+	time       time.Time
+}
+
+// pendingStart is a hook "prepare" that waits for an instance.
+type pendingStart struct {
+	request *nodepb.DomainRequest
+	answer  *nodepb.DomainAnswer
+}
+
+// HandleAnswer takes the controller's answer to Config.SendRequest.
+func (d *Driver) HandleAnswer(answer *nodepb.DomainAnswer) {
+	d.update(func() {
+		for _, start := range d.starts {
+			if start.request.RequestId == answer.RequestId {
+				start.answer = answer
+			}
+		}
+	})
+}
+
+func (d *Driver) announceStart(domain *domainxml.Domain, isIncoming bool) error {
+	next := announcement{isIncoming: isIncoming, time: time.Now()}
+	if !isIncoming {
+		if next.imageID = domain.GetImageID(); next.imageID == 0 {
+			return errors.New("the saved image has no drainless id, so its disks may have changed since; remove the image and boot the domain")
+		}
+	}
+	d.update(func() { d.announcements[domain.VMID] = next })
+	return nil
+}
+
+// prepareDomain returns once the domain's sockets exist. For a cold start, this host then has the right to run it.
+func (d *Driver) prepareDomain(ctx context.Context, domain *domainxml.Domain) error {
+	start := &pendingStart{request: &nodepb.DomainRequest{RequestId: max(1, rand.Uint64()), VmId: domain.VMID}}
+	var announced announcement
+	var err error
+	d.update(func() {
+		if latest := d.announcements[domain.VMID]; time.Since(latest.time) < startTimeout {
+			announced = latest
+		}
+		delete(d.announcements, domain.VMID)
+		switch {
+		case d.starts[domain.VMID] != nil:
+			err = errors.New("another domain with the same lease is starting on this host")
+		case domain.Type != "kvm" && !d.config.AllowsUnsafeVMMs:
+			err = fmt.Errorf("the domain has the type %q, under which a guest executes stale code after a disk read; use kvm, or give the agent --allow-unsafe-vmms for tests", domain.Type)
+		default:
+			start.request.IsIncoming, start.request.SavedImageId = announced.isIncoming, announced.imageID
+			d.starts[domain.VMID] = start
+		}
+	})
+	if err != nil {
+		return err
+	}
+	i, err := d.waitForInstance(ctx, start)
+	if err == nil {
+		err = i.claimForDomain(domain, announced.imageID)
+	}
+	d.update(func() {
+		delete(d.starts, domain.VMID)
+		for _, other := range d.instances {
+			if err != nil && (other == i || other.start == start && !other.isClaimed()) {
+				other.markExited("failed")
+			}
+		}
+	})
+	return err
+}
+
+// waitForInstance sends no request for an incoming instance that a drain has created.
+func (d *Driver) waitForInstance(ctx context.Context, start *pendingStart) (found *instance, err error) {
+	request, startTime := start.request, time.Now()
+	for {
+		var answer *nodepb.DomainAnswer
+		var hasInstance bool
+		isFound := func() bool {
+			answer, found = start.answer, d.findInstance(func(i *instance) bool {
+				return i.config.Spec.Id == request.VmId && i.saved.IsIncoming == request.IsIncoming && !i.isClaimed() && i.isUsable()
+			})
+			hasInstance = found != nil && request.IsIncoming
+			// Only an accepted request proves that a saved image is current.
+			return hasInstance || found != nil && found.saved.Gate.IsOpen() && answer.GetIsAccepted()
+		}
+		if d.read(func() { isFound() }); !hasInstance {
+			d.config.SendRequest(request)
+		}
+		intervalCtx, cancel := context.WithTimeout(ctx, requestInterval)
+		err := d.waitUntil(intervalCtx, isFound)
+		switch cancel(); {
+		case err == nil:
+			return found, nil
+		case answer.GetIsRefused() && (answer.IsAccepted || time.Since(startTime) >= refusalDelay):
+			return nil, errors.New(answer.Reason)
+		case ctx.Err() != nil && answer == nil:
+			return nil, fmt.Errorf("no controller has answered within %s", startTimeout)
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("the VM is not ready after %s: %s", startTimeout, cmp.Or(answer.Reason, "'drainless vm show' has the reason"))
+		}
+	}
+}
+
+func (i *instance) claimForDomain(domain *domainxml.Domain, imageID uint64) error {
+	id, err := uuid.Parse(domain.UUID)
+	if err = cmp.Or(err, domain.CheckSpec(i.config.Spec)); err != nil {
+		return err
+	}
+	i.driver.update(func() {
+		i.saved.UUID, i.saved.Name, i.saved.ImageID, i.saved.SocketsByLink = id, domain.Name, imageID, map[string]string{}
+		i.isRestored = imageID != 0
+		for index, disk := range i.config.Spec.Disks {
+			i.saved.SocketsByLink[domainxml.GetSocketPath(disk.Id)] = i.config.DiskSockets[index]
+		}
+		err = i.saveState()
+	})
+	time.AfterFunc(startTimeout, func() {
+		i.driver.update(func() {
+			if i.pid == 0 {
+				i.markExited("failed")
+			}
+		})
+	})
+	return cmp.Or(err, i.publishSockets())
+}

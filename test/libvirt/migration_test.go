@@ -1,0 +1,58 @@
+//go:build libvirt
+
+package libvirt
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+)
+
+func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
+	t.Parallel()
+	migrationCount := 100
+	if testing.Short() {
+		migrationCount = 4
+	}
+	c := startCluster(t, 2)
+	d := c.createDomain("database")
+	d.boot()
+	bootID := d.getBootID()
+	c.setStorageLatency(time.Second)
+	d.startFio(16)
+	c.WaitUntil("every queue is full", func() bool { return d.countInflight() == inflightCount })
+	echo := d.startEchoClient()
+	var carriedCounts []uint32
+	var completionCount, frameCount uint64
+	for index := range migrationCount {
+		migration := d.migrate([]string{"--p2p", "--undefinesource"}[index/2%2])
+		metrics := migration.Result.Metrics
+		carriedCounts = append(carriedCounts, metrics.CarriedRequestCount)
+		completionCount, frameCount = completionCount+migration.ForwardedCompletionCount, frameCount+metrics.ForwardedFrameCount
+		d.requireNoFailure()
+	}
+	echo.stop()
+	slices.Sort(carriedCounts)
+	t.Logf("carried requests: %v; forwarded completions: %d; forwarded frames: %d", carriedCounts, completionCount, frameCount)
+	require.Positive(t, carriedCounts[migrationCount/2])
+	require.Positive(t, completionCount)
+	require.Positive(t, frameCount)
+
+	c.setStorageLatency(200 * time.Millisecond)
+	c.RunCommand("wave", "start", "--all", "--no-reboot", "--hook=/bin/true", "--health-period=1s", "--max-pause=800ms")
+	waveMigrations := c.listMigrations(d.name)[migrationCount:]
+	require.True(t, slices.ContainsFunc(waveMigrations, func(m *apiv1.Migration) bool { return m.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED }))
+	d.findHost()
+	require.Empty(t, d.getOtherHost().runVirsh("list", "--all", "--name"))
+	d.stopFio()
+	require.Equal(t, bootID, d.getBootID())
+}
+
+func (d *domain) findHost() {
+	name := d.GetVM(d.name).Host
+	d.host = d.hosts[slices.IndexFunc(d.hosts, func(h *host) bool { return h.name == name })]
+}

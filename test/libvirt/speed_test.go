@@ -1,0 +1,79 @@
+//go:build libvirt
+
+package libvirt
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	storageLatency = 500 * time.Millisecond
+	// settlingTime follows each migration, and covers a retransmission by TCP and a replay.
+	settlingTime = 700 * time.Millisecond
+)
+
+var measuredCount = flag.Int("measured-migrations", 0, "migrations of each part of TestGuestGap, which is skipped without")
+
+// TestGuestGap prints what an outside client sees of migrations by virsh with every queue full. It asserts no speed.
+func TestGuestGap(t *testing.T) {
+	if *measuredCount == 0 {
+		t.Skip("it needs -measured-migrations and idle cores")
+	}
+	t.Run("drainless", func(t *testing.T) {
+		t.Parallel()
+		c := startCluster(t, 2)
+		d := c.createDomain("database")
+		d.boot()
+		c.setStorageLatency(storageLatency)
+		d.startFio(16)
+		d.measureMigrations()
+		d.stopFio()
+	})
+	t.Run("virtio-blk", func(t *testing.T) {
+		t.Parallel()
+		c := startCluster(t, 2)
+		d := c.newDomain("database", "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking><devices>")
+		// libvirt has no element for a disk with a latency.
+		var arguments string
+		for index := range 2 {
+			arguments += fmt.Sprintf(`<qemu:arg value='-blockdev'/><qemu:arg value='null-co,node-name=null%d,size=67108864,latency-ns=%d'/>`+
+				`<qemu:arg value='-device'/><qemu:arg value='virtio-blk-pci,drive=null%[1]d,num-queues=2,queue-size=256,addr=%[3]x'/>`, index, storageLatency, 16+index)
+		}
+		d.define(d.host, strings.Replace(d.xml, "</qemu:commandline>", arguments+"</qemu:commandline>", 1))
+		d.boot()
+		d.startFio(16, "--do_verify=0") // null-co keeps no data.
+		d.measureMigrations()
+	})
+}
+
+func (d *domain) measureMigrations() {
+	d.WaitUntil("every queue is full", func() bool { return d.countInflight() == inflightCount })
+	echo, heartbeat := d.startEchoClient(), d.startHeartbeat()
+	var gaps, roundTrips []time.Duration
+	for range *measuredCount {
+		d.host.runVirsh("migrate-setmaxdowntime", d.name, "10")
+		_, _ = echo.takeLongest(), heartbeat.takeLongest()
+		d.host.runVirsh(d.listMigrateArguments(d.getOtherHost().getURI(), "--p2p")...)
+		d.host = d.getOtherHost()
+		time.Sleep(settlingTime)
+		gaps, roundTrips = append(gaps, heartbeat.takeLongest()), append(roundTrips, echo.takeLongest())
+	}
+	echo.stop()
+	heartbeat.stop()
+	for name, samples := range map[string][]time.Duration{"guest gap": gaps, "longest echo": roundTrips} {
+		slices.Sort(samples)
+		require.Positive(d.T, samples[0])
+		firstSlowIndex, _ := slices.BinarySearch(samples, 200*time.Millisecond)
+		getPercentile := func(percent int) time.Duration {
+			return samples[(len(samples)*percent+99)/100-1].Round(100 * time.Microsecond)
+		}
+		d.T.Logf("%s, %s: p50 %s, p99 %s, max %s; %d of %d past 200 ms", d.T.Name(), name, getPercentile(50), getPercentile(99), getPercentile(100), len(samples)-firstSlowIndex, len(samples))
+	}
+}
