@@ -37,6 +37,9 @@ const (
 	maxFullRetryDelay = 500 * time.Millisecond
 	// watermarkDelay is how long a new watermark waits for a request to carry it.
 	watermarkDelay = 100 * time.Millisecond
+	// After idleWatermarkBurst watermarks without a request, a session sends one per idleWatermarkInterval.
+	// Each costs as many packets and commits as a write, and a disk that is often idle soon sends a request.
+	idleWatermarkBurst, idleWatermarkInterval = 4, time.Second
 	// linkLingerDuration is how long a link without attachments stays open.
 	linkLingerDuration = 30 * time.Second
 

@@ -39,6 +39,8 @@ type session struct {
 	// hedges has the reads that may need another replica, oldest first.
 	hedges            operationList
 	watermarkDeadline time.Duration
+	// idleWatermarkRefillTime is when the session may send a whole idleWatermarkBurst again.
+	idleWatermarkRefillTime time.Duration
 	// outageDeadline is that of the next reportOutages.
 	outageDeadline time.Duration
 	// refreshDeadline is that of the next refreshFences.

@@ -25,7 +25,7 @@ func (s *session) advanceWatermark(state *segmentSession) {
 	if state.cuts.pending.Snapshot != 0 {
 		s.sendReachedCut(state, previous)
 	}
-	s.attachment.armDeadline(&s.watermarkDeadline, watermarkDelay)
+	s.attachment.armDeadline(&s.watermarkDeadline, max(watermarkDelay, s.idleWatermarkRefillTime-(idleWatermarkBurst-1)*idleWatermarkInterval-s.now))
 }
 
 // isReplaying reports whether a replay holds back the first watermark of a segment. That never happens after a recovery.
@@ -41,11 +41,13 @@ func (s *session) sendIdleWatermarks(now time.Duration) {
 		return
 	}
 	s.watermarkDeadline = noDeadline
+	refillTime := max(s.idleWatermarkRefillTime, now) + idleWatermarkInterval
 	for index := range s.segments {
 		state := &s.segments[index]
 		for slot := range a.segments[index].members {
 			if state.watermark.Epoch != 0 && !state.watermarkSent.has(slot) {
 				a.queueControl(&a.segments[index], slot, wire.KindFence)
+				s.idleWatermarkRefillTime = refillTime
 			}
 		}
 	}
