@@ -123,7 +123,7 @@ func TestGuestThatSuspendsAtTheStopOfAFailedAttemptSurvives(t *testing.T) {
 		if c.qemuVersion == "7.2" {
 			t.Skip("TestGuestThatSuspendsAtTheStopSurvives shows the abort of this version")
 		}
-		v := c.createMemoryVM()
+		v := c.createMemoryVMOfSize(smallMemoryMiB) // Its stream is a FIFO, which the test can open.
 		for _, isAgentKilled := range []bool{false, true} {
 			directory, agent := v.getDirectory(), v.GetNode(v.getVM().Host)
 			m, err := dialMonitor(directory)

@@ -23,7 +23,7 @@ var comparisonCount = flag.Int("memory-comparisons", 4, "migrations in TestDesti
 func (v *testVM) mapGuestMemory(host string) []byte {
 	file := v.openGuestMemory(host)
 	defer file.Close()
-	memory, err := unix.Mmap(int(file.Fd()), 0, memoryMiB<<20, unix.PROT_READ, unix.MAP_SHARED)
+	memory, err := unix.Mmap(int(file.Fd()), 0, v.selectMemoryMiB(linuxMemoryMiB)<<20, unix.PROT_READ, unix.MAP_SHARED)
 	require.NoError(v.t, err)
 	return memory
 }

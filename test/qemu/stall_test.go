@@ -4,6 +4,7 @@ package qemu
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,9 +16,15 @@ import (
 	"drainless/internal/testing/fault"
 )
 
+const smallMemoryMiB = 48
+
 // createMemoryVM returns a guest that rewrites and verifies 32 MiB without end.
 func (c *testCluster) createMemoryVM() *testVM {
-	v := c.createVM("memory", 1, "--accelerator=tcg", "--memory=48MiB", "--kernel=memory")
+	return c.createMemoryVMOfSize(c.selectMemoryMiB(smallMemoryMiB))
+}
+
+func (c *testCluster) createMemoryVMOfSize(memoryMiB int) *testVM {
+	v := c.createVM("memory", 1, "--accelerator=tcg", fmt.Sprintf("--memory=%dMiB", memoryMiB), "--kernel=memory")
 	v.waitForVerifiedRounds(100)
 	return v
 }
@@ -54,13 +61,18 @@ func TestGuestRunsAfterItsAgentCrashesInALaterRound(t *testing.T) {
 
 func TestGuestRunsWhileItsAgentIsFrozenInALaterRound(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
-	c.setQEMU("default", "11.1", "")
-	v := c.createMemoryVM()
-	directory, agent := v.getDirectory(), c.GetNode("host-0")
-	defer agent.Kill()
-	v.runAfterFirstRound(func() { _ = agent.Signal(syscall.SIGSTOP) })
-	require.NoError(t, checkGuestKeepsRunning(directory))
+	for _, memoryMiB := range []int{smallMemoryMiB, multifdMemoryMiB} {
+		t.Run(fmt.Sprint(memoryMiB, "MiB"), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			c.setQEMU("default", "11.1", "")
+			v := c.createMemoryVMOfSize(memoryMiB)
+			directory, agent := v.getDirectory(), c.GetNode("host-0")
+			defer agent.Kill()
+			v.runAfterFirstRound(func() { _ = agent.Signal(syscall.SIGSTOP) })
+			require.NoError(t, checkGuestKeepsRunning(directory))
+		})
+	}
 }
 
 // checkGuestKeepsRunning returns an error unless QEMU still answers after the timer of auto-converge would have synced the dirty bitmap.

@@ -149,7 +149,7 @@ func (c *testCluster) finishStandins() {
 	}
 }
 
-// checkUntrackedWriteMoves migrates the running guest of createMemoryVM. After the first round it changes
+// checkUntrackedWriteMoves migrates the running guest of createMemoryVMOfSize. After the first round it changes
 // an unused page without QEMU's knowledge, as a vCPU does that has raced with a sync of the dirty bitmap.
 func (v *testVM) checkUntrackedWriteMoves(value byte) error {
 	const offset = 40 << 20
@@ -177,7 +177,7 @@ func (v *testVM) checkUntrackedWriteMoves(value byte) error {
 func TestUntrackedWriteOfATCGGuestMovesDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = clustertest.BuildRelease(t) })
-	v := c.createMemoryVM()
+	v := c.createMemoryVMOfSize(smallMemoryMiB)
 	for _, node := range c.Nodes {
 		if node.Name != "host-1" {
 			require.NoError(t, node.Restart(c.getContext(), cluster.Program{Binary: c.binary}))

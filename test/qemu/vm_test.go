@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -19,8 +20,10 @@ import (
 
 const (
 	kernelCommandLine = "console=ttyS0 quiet mitigations=off no_timer_check tsc=reliable cryptomgr.notests"
-	memoryMiB         = 192
-	readyLine         = "guest ready: boot"
+	// multifdMemoryMiB is the smallest memory that the agents copy themselves.
+	multifdMemoryMiB = 256
+	linuxMemoryMiB   = 192
+	readyLine        = "guest ready: boot"
 )
 
 // kernelProblemPattern matches what Linux logs about a failed request or a broken ring.
@@ -39,14 +42,23 @@ type testVM struct {
 	mayPanic      bool
 }
 
+// selectMemoryMiB returns the size of a guest that needs minMiB. QEMU's own stream then carries the memory
+// on 7.2 and, in the short form, on 10.0. The other clusters use multifd where their QEMU has it.
+func (c *testCluster) selectMemoryMiB(minMiB int) int {
+	if c.qemuVersion == "7.2" || c.qemuVersion == "10.0" && testing.Short() {
+		return minMiB
+	}
+	return multifdMemoryMiB
+}
+
 // createLinuxVM returns once QEMU runs, on host-0. Linux uses one queue per vCPU.
 func (c *testCluster) createLinuxVM(vcpuCount int, kernelParameters string) *testVM {
 	c.runCommand("disk", "import", "root", filepath.Join(*guestDirectory, "root.img"))
-	return c.createVM("linux", vcpuCount, getLinuxFlags(kernelParameters)...)
+	return c.createVM("linux", vcpuCount, append(getLinuxFlags(kernelParameters), fmt.Sprintf("--memory=%dMiB", c.selectMemoryMiB(linuxMemoryMiB)))...)
 }
 
 func getLinuxFlags(kernelParameters string) []string {
-	return []string{"--attach=root", "--disks=1", "--disk-size=512MiB", fmt.Sprintf("--memory=%dMiB", memoryMiB),
+	return []string{"--attach=root", "--disks=1", "--disk-size=512MiB", fmt.Sprintf("--memory=%dMiB", multifdMemoryMiB),
 		"--kernel=vmlinuz", "--initrd=initrd", "--kernel-command-line=" + kernelCommandLine + " " + kernelParameters}
 }
 

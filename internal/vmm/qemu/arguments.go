@@ -18,6 +18,7 @@ const (
 	firmwareDescriptor
 	variablesDescriptor
 	stepTraceDescriptor
+	memoryDescriptor
 )
 
 const (
@@ -42,7 +43,7 @@ func escapeOptionValue(value string) string { return strings.ReplaceAll(value, "
 // command line is the only free text in it, and is an argument of its own.
 func buildArguments(plan launchPlan) []string {
 	config, spec := plan.Config, plan.Spec.GetQemu()
-	accelerator, memoryBytes := "kvm", config.Spec.MemoryBytes+plan.machine.MemoryPaddingBytes
+	accelerator := "kvm"
 	if spec.UsesTCG() {
 		accelerator = "tcg,tb-size=128"
 	}
@@ -51,8 +52,8 @@ func buildArguments(plan launchPlan) []string {
 		"-accel", accelerator,
 		"-cpu", buildCPUOption(plan),
 		"-smp", fmt.Sprint(config.Spec.VcpuCount),
-		"-m", fmt.Sprintf("%dB", memoryBytes),
-		"-object", fmt.Sprintf("memory-backend-memfd,id=%s,size=%d,share=on,prealloc=on", memoryID, memoryBytes),
+		"-m", fmt.Sprintf("%dB", plan.getMemoryBytes()),
+		"-object", buildMemoryOption(plan),
 		"-chardev", fmt.Sprintf("socket,id=qmp,fd=%d,server=on,wait=off", listenerDescriptor),
 		"-qmp", "chardev:qmp",
 		"-chardev", fmt.Sprintf("pipe,id=%s,path=%s", consoleID, escapeOptionValue(filepath.Join(config.Directory, serialFilePrefix))),
@@ -60,7 +61,7 @@ func buildArguments(plan launchPlan) []string {
 	)
 	reconnectOption := "reconnect=1"
 	if plan.version.isAtLeast(9, 2) {
-		reconnectOption = "reconnect-ms=50"
+		reconnectOption = "reconnect-ms=10"
 	}
 	for index, disk := range config.Spec.Disks {
 		id := fmt.Sprint(diskIDPrefix, index)

@@ -52,7 +52,7 @@ func FuzzQMPOutput(f *testing.F) {
 			t.Skip("TestDecodeMessagesSkipsFragmentsAndBoundsLines covers long lines")
 		}
 		i, q := newScriptedInstance(t)
-		defer i.outgoing.stream.Close()
+		defer i.outgoing.stream.Load().Close()
 		i.qmp.lastID = 0
 		q.setExitOutput(string(output) + "\r\n" + `{"event": "RESUME"}` + "\r\n")
 		_, _ = i.queryMigration(t.Context()) // Any result is valid.

@@ -24,6 +24,7 @@ type incoming struct {
 	instance *instance
 	stream   *os.File
 	hasEnded atomic.Bool
+	pageLoad *pageLoad
 	// nicRingLimits is empty if QEMU has none.
 	nicRingLimits []ringSizes
 	// pendingInput is the payload of chunkConsoleInput. It is constant once hasEnded is set.
@@ -31,8 +32,13 @@ type incoming struct {
 }
 
 func startIncoming(ctx context.Context, i *instance, nicRingLimits []ringSizes) (*incoming, error) {
+	load, err := newPageLoad(i.directory, i.memoryBytes)
+	if err != nil {
+		return nil, err
+	}
 	remote, stream, err := os.Pipe()
 	if err != nil {
+		load.close()
 		return nil, err
 	}
 	defer remote.Close()
@@ -40,9 +46,10 @@ func startIncoming(ctx context.Context, i *instance, nicRingLimits []ringSizes) 
 		err = i.startStream(ctx, "migrate-incoming", remote)
 	}
 	if err != nil {
+		load.close()
 		return nil, errors.Join(err, stream.Close())
 	}
-	return &incoming{instance: i, stream: stream, nicRingLimits: nicRingLimits}, nil
+	return &incoming{instance: i, stream: stream, pageLoad: load, nicRingLimits: nicRingLimits}, nil
 }
 
 // parseChunk checks the header of chunk, and the length of its payload.
@@ -58,7 +65,7 @@ func parseChunk(chunk []byte) (kind byte, payload []byte, err error) {
 	isInput := kind == chunkConsoleInput && len(payload) <= apiv1.MaxConsoleInputBytes
 	isInputLog := kind == chunkInputRequests && len(payload)%inputRequestBytes == 0
 	isFlag := (kind == chunkEnd || kind == chunkPanicked || kind == chunkSuspendRequest) && len(payload) == 0
-	if kind == chunkStream || kind == chunkNICRings || isConsole || isInput || isInputLog || isFlag {
+	if kind == chunkStream || kind == chunkPages || kind == chunkPCIAddresses || kind == chunkNICRings || isConsole || isInput || isInputLog || isFlag {
 		return kind, payload, nil
 	}
 	return 0, nil, fmt.Errorf("the chunk of kind %d with %d bytes is invalid", kind, len(payload))
@@ -71,9 +78,13 @@ func (in *incoming) loadChunk(chunk []byte) error {
 		return err
 	case in.hasEnded.Load():
 		return errors.New("a chunk follows the end of the migration")
+	case kind == chunkPages:
+		return in.pageLoad.loadPages(payload)
+	case kind == chunkPCIAddresses:
+		return in.instance.loadPCIAddresses(payload)
 	case kind == chunkEnd:
 		in.hasEnded.Store(true)
-		return nil
+		return in.pageLoad.finishLoad()
 	case kind == chunkPanicked:
 		in.instance.setPanicked(true)
 		return nil
@@ -90,6 +101,7 @@ func (in *incoming) loadChunk(chunk []byte) error {
 		in.instance.console.loadTail(payload[8:], binary.LittleEndian.Uint64(payload))
 		return nil
 	}
+	in.pageLoad.recordStream()
 	if err = in.stream.SetWriteDeadline(time.Now().Add(loadTimeout)); err == nil {
 		_, err = in.stream.Write(payload)
 	}

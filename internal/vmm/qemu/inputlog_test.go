@@ -70,7 +70,7 @@ func TestConsoleInputAndMigrationNeedNoNewInodeOrBlock(t *testing.T) {
 	requireAcceptedBytes(t, i, 1, "text", 4)
 	o, err := createOutgoing(t.Context(), i, nil)
 	require.NoError(t, err)
-	require.NoError(t, o.stream.Close())
+	require.NoError(t, o.stream.Load().Close())
 	for path, expected := range reserved {
 		actual, err := os.Stat(path)
 		require.NoError(t, err)

@@ -49,13 +49,14 @@ type instance struct {
 	output    *outputLog
 	// events is QEMU's second monitor, or nil.
 	events *os.File
-	// spec, nicCount, version, threads and machine are constant once Launch or Adopt has returned.
-	spec     *apiv1.QemuSpec
-	nicCount int
-	version  version
-	threads  processThreads
-	machine  *apiv1.QemuMachine
-	console  *consoleLog
+	// spec, nicCount, memoryBytes, version, threads and machine are constant once Launch or Adopt has returned.
+	spec        *apiv1.QemuSpec
+	nicCount    int
+	memoryBytes uint64
+	version     version
+	threads     processThreads
+	machine     *apiv1.QemuMachine
+	console     *consoleLog
 	// hasMissedDisconnect is that of vmm.Config for an adopted QEMU, or nil.
 	hasMissedDisconnect func() bool
 	// hasKeptDisks is that of vmm.Config for an adopted QEMU.
@@ -151,8 +152,11 @@ func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err er
 	if err := i.startWatching(ctx, config); err != nil {
 		return err
 	}
-	if err := i.setCapabilities(ctx); err != nil || !config.IsIncoming {
+	if err := i.setCapabilities(ctx); err != nil {
 		return err
+	}
+	if !config.IsIncoming {
+		return i.allocateMemory(ctx)
 	}
 	i.isIncomplete = true
 	i.uncheckedWakeupCount.Add(1)
@@ -189,7 +193,7 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 		return err
 	}
 	i.spec, i.nicCount, i.threads = config.Spec.GetQemu(), len(config.Spec.Nics), i.findThreads(ctx)
-	i.duplicateDiskSockets = config.DuplicateDiskSockets
+	i.memoryBytes, i.duplicateDiskSockets = config.Spec.MemoryBytes+i.machine.GetMemoryPaddingBytes(), config.DuplicateDiskSockets
 	go i.watchState(config.OnGuestState)
 	if i.serial != nil {
 		go i.watchConsole()
@@ -489,11 +493,13 @@ func (i *instance) Close() error {
 	// These may be closed already.
 	if i.incoming != nil {
 		_ = i.incoming.stream.Close()
+		i.incoming.pageLoad.close()
 	}
 	if i.outgoing != nil {
-		_ = i.outgoing.stream.Close()
-		i.outgoing.repairer.closeBlocks()
 		i.outgoing.markDecided()
+		_ = i.outgoing.stream.Load().Close()
+		i.outgoing.repairer.closeBlocks()
+		i.outgoing.pageCopy.Load().close(0)
 		i.outgoing.throttle.stop()
 	}
 	return err

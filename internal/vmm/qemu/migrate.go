@@ -20,6 +20,7 @@ const pauseBudgetDivisor = 2
 // Migrate implements vmm.Instance. QEMU pauses the guest by itself once little
 // memory is dirty, so it starts only when the pause is permitted.
 func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions) error {
+	stream = &serializedStream{Stream: stream}
 	if err := waitForPauseTime(ctx, stream); err != nil {
 		return err
 	}
@@ -37,8 +38,21 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		return err
 	}
 	o.optionalKinds, o.waitForChunkAck = optionalKinds, stream.WaitForChunkAck
+	if slices.Contains(optionalKinds, chunkPCIAddresses) {
+		// The acknowledgement keeps the pause from waiting for the destination's commands.
+		if err := o.sendPCIAddresses(ctx); err != nil {
+			return err
+		} else if _, err := stream.WaitForChunkAck(); err != nil {
+			return err
+		}
+	}
 	if slices.Contains(optionalKinds, chunkNICRings) {
 		if err := o.offerNICRings(ctx, stream); err != nil {
+			return err
+		}
+	}
+	if i.canCopyPages(optionalKinds) {
+		if err := o.preparePageCopy(stream); err != nil {
 			return err
 		}
 	}
@@ -152,5 +166,5 @@ func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
 
 // GetLoadReport implements vmm.Instance. It lists the optional chunk kinds that this agent loads.
 func (i *instance) GetLoadReport() []byte {
-	return []byte{chunkConsoleInput, chunkNICRings, chunkInputRequests, chunkSuspendRequest}
+	return []byte{chunkConsoleInput, chunkNICRings, chunkInputRequests, chunkSuspendRequest, chunkPages, chunkPCIAddresses}
 }

@@ -36,6 +36,10 @@ const (
 	chunkInputRequests
 	// chunkSuspendRequest says that the guest's last instruction has requested a suspend to RAM. It is optional.
 	chunkSuspendRequest
+	// chunkPages has a chunk of package pages, for the guest's memory. An empty one precedes the first chunkStream. It is optional.
+	chunkPages
+	// chunkPCIAddresses has encoded barValues, and precedes the first chunkStream. It is optional.
+	chunkPCIAddresses
 )
 
 // streamBufferBytes is the capacity of the pipe to or from QEMU. It bounds how far
@@ -43,9 +47,10 @@ const (
 const streamBufferBytes = 256 << 10
 
 const (
-	statusCompleted = "completed"
-	statusFailed    = "failed"
-	statusCancelled = "cancelled"
+	statusCompleted  = "completed"
+	statusFailed     = "failed"
+	statusCancelled  = "cancelled"
+	statusCancelling = "cancelling"
 )
 
 func isFinalStatus(status string) bool {
@@ -72,6 +77,7 @@ func (i *instance) setCapabilities(ctx context.Context) error {
 		{"capability": "events", "state": true},
 		// An earlier release has enabled it. Its timer blocks the guest while the stream is unread.
 		{"capability": "auto-converge", "state": false},
+		{"capability": "multifd", "state": false},
 		{"capability": "pause-before-switchover", "state": i.waitsBeforeSwitchover()},
 	}}, nil)
 }

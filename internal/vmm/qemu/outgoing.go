@@ -33,15 +33,20 @@ const (
 	unlimitedBandwidth = 1 << 40
 )
 
+var errOutgoingEnded = errors.New("the outgoing migration has ended")
+
 // outgoing implements precopy.Memory. Before the pause, QEMU blocks
 // whenever no method is relaying.
 type outgoing struct {
 	instance *instance
 	// stream is a FIFO that QEMU has open for reading too, at the latest from the pause on. Its
 	// writes then never fail, which would make it resume the guest, even if the agent dies.
-	stream *os.File
-	paused <-chan struct{}
-	sink   vmm.ChunkSink
+	// With multifd a socket replaces it, and a stream holder has that role.
+	stream atomic.Pointer[os.File]
+	// pageCopy is nil without multifd.
+	pageCopy atomic.Pointer[pageCopy]
+	paused   <-chan struct{}
+	sink     vmm.ChunkSink
 	// waitForChunkAck is that of the vmm.Stream behind sink.
 	waitForChunkAck func() ([]byte, error)
 	// relayMutex guards reads of stream, buffer, the input of repairer and the counts of zero pages.
@@ -99,9 +104,10 @@ func createOutgoing(ctx context.Context, i *instance, sink vmm.ChunkSink) (*outg
 		return nil, err
 	}
 	o := &outgoing{
-		instance: i, stream: stream, paused: i.migration.reset(), sink: sink,
+		instance: i, paused: i.migration.reset(), sink: sink,
 		buffer: make([]byte, streamBufferBytes), relayed: make(chan struct{}), downtimeLimit: initialDowntimeLimit,
 	}
+	o.stream.Store(stream)
 	o.repairer = newStreamRepairer(func(output []byte) error { return o.sendChunk(chunkStream, output) })
 	if err := o.repairer.openBlocks(i.directory, i.spec, i.variablesPath); err != nil {
 		o.repairer.closeBlocks()
@@ -135,12 +141,18 @@ func (o *outgoing) startMigration(ctx context.Context) error {
 	if err := i.qmp.execute(ctx, "migrate-set-parameters", parameters, nil); err != nil {
 		return err
 	}
+	if c := o.pageCopy.Load(); c != nil {
+		return o.startMultifd(ctx, c)
+	}
 	accessMode := os.O_RDWR
 	if i.version.isAtLeast(9, 2) {
+		if err := i.disableMultifd(ctx); err != nil {
+			return err
+		}
 		// The agent's death then ends a pre-copy. It must not if canAbortInDirtyLog.
 		accessMode = os.O_WRONLY
 	}
-	remote, err := os.OpenFile(o.stream.Name(), accessMode, 0)
+	remote, err := os.OpenFile(o.stream.Load().Name(), accessMode, 0)
 	if err != nil {
 		return err
 	}
@@ -169,7 +181,11 @@ func (o *outgoing) RaisePauseThreshold(ctx context.Context) error {
 	if time.Now().Before(o.nextRaiseTime) {
 		return nil
 	}
-	o.downtimeLimit, o.nextRaiseTime = min(2*o.downtimeLimit, maxDowntimeLimit), time.Now().Add(thresholdInterval)
+	limit := 2 * o.downtimeLimit
+	if o.pageCopy.Load() != nil { // QEMU's rate is then fixed, and far below the link's.
+		limit = max(limit, time.Duration(o.GetRemainingBytes()/thresholdBytesPerMillisecond)*time.Millisecond)
+	}
+	o.downtimeLimit, o.nextRaiseTime = min(limit, maxDowntimeLimit), time.Now().Add(thresholdInterval)
 	return o.instance.qmp.execute(ctx, "migrate-set-parameters", object{"downtime-limit": o.downtimeLimit.Milliseconds()}, nil)
 }
 
@@ -184,7 +200,10 @@ func (o *outgoing) SendRound(ctx context.Context) (err error) {
 	}
 	// The first sync belongs to the setup.
 	_, startPass, _ := o.instance.migration.getState()
-	if !o.isPaused() {
+	c := o.pageCopy.Load()
+	if c != nil {
+		err = o.copyRound(ctx, c, max(startPass, 1))
+	} else if !o.isPaused() {
 		err = o.relayRound(ctx, max(startPass, 1))
 	}
 	if err == nil && !o.isPaused() {
@@ -192,6 +211,9 @@ func (o *outgoing) SendRound(ctx context.Context) (err error) {
 	}
 	if err == nil && !o.isPaused() {
 		info, err = o.instance.queryMigration(ctx)
+	}
+	if c != nil { // QEMU counts what it has named as sent.
+		info.RAM.RemainingBytes += c.reader.dirtyLog.CountPages() * pageBytes
 	}
 	if o.isPaused() {
 		info = migrationInfo{}
@@ -213,6 +235,9 @@ func (o *outgoing) relayFinal(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if c := o.pageCopy.Load(); c != nil {
+		c.reader.permitAllPages()
+	}
 	status, err := o.relayUntil(ctx, func(uint64) bool { return false })
 	if o.instance.isSuspendAbort(err) {
 		// The abort can precede the event. The destination's QEMU rejects a truncated stream.
@@ -224,15 +249,25 @@ func (o *outgoing) relayFinal(ctx context.Context) error {
 	if status != statusCompleted {
 		return addOutput(fmt.Errorf("QEMU's migration is %s, expected %s", status, statusCompleted), o.instance.output)
 	}
-	// The event follows QEMU's last write, and precedes the end of the stream by
-	// milliseconds. One read empties the FIFO, which is no larger than the buffer.
+	// The event follows QEMU's last write, and precedes the end of the stream by milliseconds.
 	o.relayMutex.Lock()
 	defer o.relayMutex.Unlock()
-	count, err := readAvailable(o.stream, o.buffer)
-	if err == nil {
-		err = o.repairer.relayBytes(ctx, o.buffer[:count])
+	return cmp.Or(o.relayAvailable(ctx), o.repairer.checkComplete())
+}
+
+// relayAvailable empties the stream without waiting. It needs relayMutex.
+func (o *outgoing) relayAvailable(ctx context.Context) error {
+	for {
+		count, err := readAvailable(o.stream.Load(), o.buffer)
+		if o.decided.Err() != nil { // As in relayUntil.
+			return errOutgoingEnded
+		} else if err != nil || count == 0 {
+			return err
+		}
+		if err := o.repairer.relayBytes(ctx, o.buffer[:count]); err != nil {
+			return err
+		}
 	}
-	return cmp.Or(err, o.repairer.checkComplete())
 }
 
 // SendFinal waits until QEMU has completed the migration. The console follows
@@ -294,11 +329,12 @@ func (o *outgoing) sendConsole() error {
 func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool) (string, error) {
 	o.relayMutex.Lock()
 	defer o.relayMutex.Unlock()
-	interruptRead := func() { _ = o.stream.SetReadDeadline(time.Now()) } // The next read reports a closed file.
+	stream := o.stream.Load()
+	interruptRead := func() { _ = stream.SetReadDeadline(time.Now()) } // The next read reports a closed file.
 	defer context.AfterFunc(ctx, interruptRead)()
 	for {
 		// The deadline is cleared first, so that no interruption is overwritten.
-		if err := o.stream.SetReadDeadline(time.Time{}); err != nil {
+		if err := stream.SetReadDeadline(time.Time{}); err != nil {
 			return "", err
 		}
 		status, pass, changed := o.instance.migration.getState()
@@ -306,12 +342,12 @@ func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool
 			return status, err
 		}
 		stop := context.AfterFunc(changed, interruptRead)
-		count, err := o.stream.Read(o.getReadBuffer())
+		count, err := stream.Read(o.getReadBuffer())
 		stop()
 		switch {
 		case o.decided.Err() != nil:
 			// discardStream now reads the same FIFO, so the destination would get a stream with gaps.
-			err = errors.New("the outgoing migration has ended")
+			err = errOutgoingEnded
 		case err == nil:
 			o.recordRead(o.buffer[:count])
 			err = o.repairer.relayBytes(ctx, o.buffer[:count])
@@ -329,17 +365,26 @@ func (o *outgoing) relayUntil(ctx context.Context, isDone func(pass uint64) bool
 
 // end returns once QEMU has ended the migration, completed or not.
 func (o *outgoing) end(ctx context.Context) error {
+	o.markDecided()
 	o.endMutex.Lock()
 	defer o.endMutex.Unlock()
 	if o.hasEnded.Load() {
 		return nil
 	}
-	o.markDecided()
 	o.throttle.stop()
 	o.cancelRelay(nil)
 	<-o.relayed
 	o.repairer.closeBlocks()
-	err := o.instance.endMigration(ctx, discardStream(o.stream))
+	c := o.pageCopy.Load()
+	if c != nil {
+		unblockCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		go o.unblockMultifd(unblockCtx, c)
+	}
+	err := o.instance.endMigration(ctx, discardStream(o.stream.Load()))
+	if err == nil {
+		c.close(unmapDelay)
+	}
 	if err == nil && !o.isPauseRequested.Load() {
 		err = o.instance.undoSelfPause(ctx)
 	}

@@ -17,7 +17,7 @@ func startSecondRound(t *testing.T) (*outgoing, *os.File) {
 	q.mutex.Unlock()
 	o, err := createOutgoing(t.Context(), i, nil)
 	require.NoError(t, err)
-	remote, err := os.OpenFile(o.stream.Name(), os.O_RDWR, 0)
+	remote, err := os.OpenFile(o.stream.Load().Name(), os.O_RDWR, 0)
 	require.NoError(t, err)
 	require.NoError(t, resizeStream(remote))
 	require.NoError(t, i.startStream(t.Context(), "migrate", remote))

@@ -141,8 +141,8 @@ func TestLastStateIsRelayedBeforeSendFinal(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, err)
-	defer o.stream.Close()
-	remote, err := os.OpenFile(o.stream.Name(), os.O_RDWR, 0)
+	defer o.stream.Load().Close()
+	remote, err := os.OpenFile(o.stream.Load().Name(), os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer remote.Close()
 	i.handleEvent("STOP", nil, time.Time{})

@@ -20,7 +20,7 @@ import (
 
 const (
 	// memoryLinkPrefix starts the link in /proc of the memfd that has the guest's memory.
-	memoryLinkPrefix = "/memfd:memory-backend-memfd"
+	memoryLinkPrefix = "/memfd:" + memoryFileName
 	// comparisonBatchCount is the number of pages that one goroutine compares.
 	comparisonBatchCount = 256
 	// maxReadPageCount bounds one read of consecutive pages.
@@ -62,11 +62,15 @@ func (b *ramBlock) recordPage(offset uint64, data []byte) error {
 		return fmt.Errorf("QEMU has sent offset %#x of the RAM block %s, which has %d bytes", offset, b.name, b.sizeBytes)
 	}
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if offset < b.sentBytes || offset >= b.tailOffset {
-		b.sentHashes[offset] = maphash.Bytes(b.seed, data)
-	}
+	needsComparison := offset < b.sentBytes || offset >= b.tailOffset
 	b.sentBytes = max(b.sentBytes, offset+pageBytes)
+	b.mutex.Unlock()
+	if needsComparison {
+		hash := maphash.Bytes(b.seed, data) // Several channels hash at once.
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.sentHashes[offset] = hash
+	}
 	return nil
 }
 

@@ -26,6 +26,8 @@ const (
 	recordPage         = 0x008
 	recordEndOfSection = 0x010
 	recordSameBlock    = 0x020
+	// recordMultifdSync has no effect on a destination without multifd.
+	recordMultifdSync = 0x200
 
 	pageBytes = 4096
 )
@@ -76,11 +78,15 @@ type ramParser struct {
 	position streamPosition
 	// blockName is that of the previous page. A record has a name only if it differs.
 	blockName string
+	// staysInSection makes the end of a RAM section incomplete until the next has begun, so
+	// that a record may follow the parsed bytes at any time after the first section's start.
+	staysInSection bool
 }
 
 // parseElements returns the length of the complete elements at the start of input. It stops
 // before the record that ends the last RAM section, and sets position to afterLastPage.
 func (p *ramParser) parseElements(input []byte) (parsedBytes int, err error) {
+	sectionPosition, sectionBytes := p.position, 0
 	for p.position != afterLastPage {
 		reader := fieldReader{rest: input[parsedBytes:]}
 		if p.position < inRAMSection {
@@ -96,6 +102,12 @@ func (p *ramParser) parseElements(input []byte) (parsedBytes int, err error) {
 		if p.position != afterLastPage {
 			parsedBytes = len(input) - len(reader.rest)
 		}
+		if p.position >= inRAMSection {
+			sectionPosition, sectionBytes = p.position, parsedBytes
+		}
+	}
+	if p.staysInSection {
+		p.position, parsedBytes = sectionPosition, sectionBytes
 	}
 	return parsedBytes, nil
 }
@@ -157,6 +169,7 @@ func (p *ramParser) parseRecord(reader *fieldReader) error {
 				return errIncompleteElement
 			}
 		}
+	case recordMultifdSync:
 	case recordEndOfSection:
 		if p.position == inLastRAMSection {
 			p.position = afterLastPage
@@ -186,7 +199,14 @@ func (p *ramParser) parsePage(reader *fieldReader, offset, flags uint64) error {
 	return p.onPage(blockName, offset, data)
 }
 
+func appendRecordHeader(stream []byte, blockName string, header uint64) []byte {
+	return append(append(binary.BigEndian.AppendUint64(stream, header), byte(len(blockName))), blockName...)
+}
+
 func appendPageRecord(stream []byte, blockName string, offset uint64, data []byte) []byte {
-	stream = append(binary.BigEndian.AppendUint64(stream, offset|recordPage), byte(len(blockName)))
-	return append(append(stream, blockName...), data...)
+	return append(appendRecordHeader(stream, blockName, offset|recordPage), data...)
+}
+
+func appendZeroRecord(stream []byte, blockName string, offset uint64) []byte {
+	return append(appendRecordHeader(stream, blockName, offset|recordZero), 0)
 }

@@ -32,6 +32,8 @@ type streamRepairer struct {
 	send   func([]byte) error
 	// unsent is the incomplete element at the end of the input so far.
 	unsent []byte
+	// sendLastPages, unless nil, sends the pages that bypass the stream. It precedes the repair.
+	sendLastPages func(context.Context) error
 }
 
 func newStreamRepairer(send func([]byte) error) *streamRepairer {
@@ -75,8 +77,26 @@ func (r *streamRepairer) recordPage(blockName string, offset uint64, data []byte
 	return nil
 }
 
+// setLastPagesHook precedes the stream. Records may then be sent between two calls of relayBytes, until isDone.
+func (r *streamRepairer) setLastPagesHook(sendLastPages func(context.Context) error) {
+	r.sendLastPages, r.parser.staysInSection = sendLastPages, true
+}
+
+// observeMemory returns nil unless the guest's memory needs a repair. The result then gets
+// the pages that bypass the stream and need a comparison, in any order.
+func (r *streamRepairer) observeMemory() func(index uint64, sent []byte) {
+	for _, block := range r.blocks {
+		if block.name == memoryID {
+			block.sentBytes = block.sizeBytes // The destination checks that it has every page.
+			// The offset is inside the block.
+			return func(index uint64, sent []byte) { _ = block.recordPage(index*pageBytes, sent) }
+		}
+	}
+	return nil
+}
+
 func (r *streamRepairer) isDone() bool {
-	return len(r.blocks) == 0 || r.parser.position == afterLastPage
+	return len(r.blocks) == 0 && r.sendLastPages == nil || r.parser.position == afterLastPage
 }
 
 // relayBytes takes the next part of the stream.
@@ -91,6 +111,11 @@ func (r *streamRepairer) relayBytes(ctx context.Context, input []byte) error {
 	}
 	if r.unsent = slices.Delete(r.unsent, 0, parsedBytes); err != nil || !r.isDone() {
 		return err
+	}
+	if r.sendLastPages != nil {
+		if err := r.sendLastPages(ctx); err != nil {
+			return err
+		}
 	}
 	for _, block := range r.blocks {
 		if err := r.sendChangedPages(ctx, block); err != nil {

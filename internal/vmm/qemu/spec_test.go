@@ -63,7 +63,7 @@ func TestArgumentsKeepTextOutOfOptions(t *testing.T) {
 	require.NotContains(t, strings.Join(arguments, " "), config.Spec.GetQemu().Kernel)
 	require.Contains(t, arguments, "pipe,id=events,path=/run/a,,b/qemu.events")
 	plan.version = version{11, 0}
-	require.Contains(t, buildArguments(plan), "socket,id=disk0,path=/run/a,,b/0.sock,reconnect-ms=50")
+	require.Contains(t, buildArguments(plan), "socket,id=disk0,path=/run/a,,b/0.sock,reconnect-ms=10")
 }
 
 func TestOpenImageStaysInTheImageDirectory(t *testing.T) {

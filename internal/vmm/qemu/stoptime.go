@@ -1,6 +1,8 @@
 package qemu
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 )
@@ -14,11 +16,19 @@ type writeSample struct{ sampleTime, writeTime time.Time }
 // sampleWriteTime follows each read. Until QEMU has measured its bandwidth, it stops the guest
 // after the first round without a sync, and then takes long to stop many queues before STOP.
 func (o *outgoing) sampleWriteTime() {
-	if _, pass, _ := o.instance.migration.getState(); pass <= 1 {
-		if info, err := o.stream.Stat(); err == nil {
+	if _, pass, _ := o.instance.migration.getState(); pass <= 1 && o.pageCopy.Load() == nil {
+		if info, err := o.stream.Load().Stat(); err == nil {
 			o.instance.migration.addWriteSample(writeSample{sampleTime: time.Now(), writeTime: info.ModTime()})
 		}
 	}
+}
+
+// recordUnblockTime replaces sampleWriteTime with multifd, whose sockets have no time of modification.
+// It also sets that of the unused FIFO, for GetSelfPauseTime.
+func (o *outgoing) recordUnblockTime() error {
+	now := time.Now()
+	o.instance.migration.addWriteSample(writeSample{sampleTime: now, writeTime: now})
+	return os.Chtimes(filepath.Join(o.instance.directory, streamFileName), now, now)
 }
 
 func (e *migrationEvents) addWriteSample(sample writeSample) {

@@ -13,7 +13,8 @@ func (i *instance) waitsBeforeSwitchover() bool { return i.version.isAtLeast(9, 
 
 // permitSwitchover ends statusPreSwitchover, unless the guest has suspended. The relay must
 // run meanwhile, because QEMU can write its last state before its reply.
-func (i *instance) permitSwitchover(ctx context.Context) error {
+func (o *outgoing) permitSwitchover(ctx context.Context) error {
+	i := o.instance
 	if !i.waitsBeforeSwitchover() {
 		return nil
 	}
@@ -21,13 +22,7 @@ func (i *instance) permitSwitchover(ctx context.Context) error {
 	if err != nil || isFinalStatus(status) {
 		return err
 	}
-	// With a reader of its own, QEMU's writes can no longer fail. See outgoing.stream.
-	reader, err := openStream(i.directory)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	if err := i.passStream(ctx, reader); err != nil {
+	if err := o.protectWrites(ctx); err != nil {
 		return err
 	}
 	// This second command follows the guest's last requests, as in flushGuestRequests.
@@ -39,12 +34,28 @@ func (i *instance) permitSwitchover(ctx context.Context) error {
 	return i.qmp.execute(ctx, "migrate-continue", object{"state": statusPreSwitchover}, nil)
 }
 
+// protectWrites keeps QEMU's writes from failing if the agent dies. The guest must be stopped.
+func (o *outgoing) protectWrites(ctx context.Context) error {
+	if c := o.pageCopy.Load(); c != nil {
+		_, _ = c.holder.Load().Write([]byte{0}) // startMultifd says why an error is ignored.
+		_, err := o.instance.getRunState(ctx)   // It is the first of permitSwitchover's two commands.
+		return err
+	}
+	// QEMU gets a reader of its own. See outgoing.stream.
+	reader, err := openStream(o.instance.directory)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return o.instance.passStream(ctx, reader)
+}
+
 // startSwitchover runs permitSwitchover in the background. Its error ends the relay. wait returns
 // once QEMU saves the guest, or the relay has ended.
 func (o *outgoing) startSwitchover(ctx context.Context) (wait func() error) {
 	permitted := make(chan struct{})
 	go func() {
-		if err := o.instance.permitSwitchover(ctx); err != nil && !o.instance.isSuspendAbort(err) {
+		if err := o.permitSwitchover(ctx); err != nil && !o.instance.isSuspendAbort(err) {
 			o.cancelRelay(err)
 		} else {
 			close(permitted)

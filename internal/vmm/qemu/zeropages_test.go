@@ -35,7 +35,7 @@ func TestRoundOfZeroPagesWaitsForTheDestination(t *testing.T) {
 	i := &instance{directory: t.TempDir(), migration: newMigrationEvents()}
 	o, err := createOutgoing(t.Context(), i, nil)
 	require.NoError(t, err)
-	defer o.stream.Close()
+	defer o.stream.Load().Close()
 	sentPages, acknowledgedPages := 0, 0
 	errRoundSent := errors.New("the round is sent")
 	o.sink = func(parts ...[]byte) error {
@@ -50,7 +50,7 @@ func TestRoundOfZeroPagesWaitsForTheDestination(t *testing.T) {
 		acknowledgedPages = sentPages
 		return nil, nil
 	}
-	writer, err := os.OpenFile(o.stream.Name(), os.O_WRONLY, 0)
+	writer, err := os.OpenFile(o.stream.Load().Name(), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer writer.Close()
 	go func() { _, _ = writer.Write(encodeZeroPages(pageCount)) }() // The close ends it.
@@ -78,8 +78,8 @@ func TestLongRoundWaitsForTheDestination(t *testing.T) {
 	i := &instance{directory: t.TempDir(), migration: newMigrationEvents()}
 	o, err := createOutgoing(t.Context(), i, nil)
 	require.NoError(t, err)
-	defer o.stream.Close()
-	writer, err := os.OpenFile(o.stream.Name(), os.O_WRONLY, 0)
+	defer o.stream.Load().Close()
+	writer, err := os.OpenFile(o.stream.Load().Name(), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer writer.Close()
 	go func() { _, _ = writer.Write(bytes.Repeat([]byte{1}, 4*streamBufferBytes)) }() // The close ends it.
