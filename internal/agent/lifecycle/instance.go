@@ -29,6 +29,7 @@ const retryInterval = time.Second
 type Priority interface {
 	RaiseGuest(guest vmm.Instance) (lower func())
 	ScheduleReplay(replay func())
+	GetFenceDelay() time.Duration
 	WaitForTeardownTurn()
 }
 
@@ -268,6 +269,7 @@ func (i *Instance) openVolumes(assignment *nodepb.Assignment, extraFeatures uint
 		Resources:            i.directory,
 		Clock:                i.host.DiskClock,
 		ScheduleReplay:       i.host.Priority.ScheduleReplay,
+		GetFenceDelay:        i.host.Priority.GetFenceDelay,
 		BufferAccount:        i.host.BufferAccount,
 		Scheduler:            i.host.Scheduler,
 		Logger:               i.host.Logger,

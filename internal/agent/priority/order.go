@@ -1,8 +1,11 @@
 package priority
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
-// A host's work is ordered: pauses, then fences and replays, then teardown. See journal/decisions/work-order.md.
+// A host's work is ordered: pauses, then replays, then idle segments' fences, then teardown. See journal/decisions/work-order.md.
 const (
 	// maxReplayDeferral leaves a carried request most of its client's timeout.
 	maxReplayDeferral = 60 * time.Millisecond
@@ -12,6 +15,8 @@ const (
 	stormTeardownDelay = time.Second
 	teardownInterval   = 100 * time.Millisecond
 	maxTeardownDelay   = 3 * time.Second
+	// Their explicit fences wait for minFenceDelay and a random part of fenceDelayRange.
+	minFenceDelay, fenceDelayRange = 200 * time.Millisecond, 600 * time.Millisecond
 )
 
 // ScheduleReplay runs replay on another goroutine, when no pause is open or after maxReplayDeferral.
@@ -21,6 +26,18 @@ func (p *Pauses) ScheduleReplay(replay func()) {
 		p.waitUntilIdle(maxReplayDeferral, nil)
 		replay()
 	}()
+}
+
+// GetFenceDelay returns how long a disk that starts now postpones its explicit fences, which is zero outside a storm.
+// A host's disks get one time, so that they share a packet and a commit per store node. It is random, so
+// that a store node never has the fences of all hosts ahead of a request.
+func (p *Pauses) GetFenceDelay() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.peakCount >= minStormPauseCount && time.Until(p.fenceTime) <= 0 {
+		p.fenceTime = time.Now().Add(minFenceDelay + rand.N(fenceDelayRange))
+	}
+	return max(0, time.Until(p.fenceTime))
 }
 
 // WaitForTeardownTurn precedes the destruction of a copy that has left.

@@ -53,3 +53,19 @@ func TestTeardownsAreDeferredOnlyAfterAStorm(t *testing.T) {
 		})
 	}
 }
+
+func TestFencesOfAStormShareOneBoundedTime(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var pauses Pauses
+		for range minStormPauseCount {
+			require.Zero(t, pauses.GetFenceDelay())
+			pauses.BeginPause()
+		}
+		delay := pauses.GetFenceDelay()
+		require.InDelta(t, minFenceDelay+fenceDelayRange/2, delay, float64(fenceDelayRange/2))
+		time.Sleep(time.Millisecond)
+		require.Equal(t, delay-time.Millisecond, pauses.GetFenceDelay())
+		time.Sleep(maxDeferral + delay)
+		require.Zero(t, pauses.GetFenceDelay())
+	})
+}

@@ -29,6 +29,8 @@ type Pauses struct {
 	peakCount int
 	// teardownTime is the earliest time of the next teardown.
 	teardownTime time.Time
+	// fenceTime is that of the latest storm's explicit fences.
+	fenceTime time.Time
 }
 
 // limitPriority returns a function that calls release once. A timer calls it after

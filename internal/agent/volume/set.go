@@ -27,6 +27,8 @@ type Config struct {
 	BufferAccount *blk.Account
 	// ScheduleReplay is blk.Config.ScheduleReplay.
 	ScheduleReplay func(replay func())
+	// GetFenceDelay is client.Config.GetFenceDelay.
+	GetFenceDelay func() time.Duration
 	// ExtraFeatures are virtio features that the devices offer besides the usual ones.
 	ExtraFeatures uint64
 	// CanStayStopped is true if a running guest may leave its devices stopped, as in

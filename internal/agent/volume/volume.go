@@ -104,12 +104,13 @@ func (v *volume) attachStorage() error {
 	}
 	// The callbacks run on the goroutine of a store link, which must not wait for a VM.
 	v.attachment, err = config.Resources.Attach(v.slot, client.Config{
-		Grant:     assignment.Grant,
-		Segments:  slices.Clone(assignment.Segments),
-		State:     state,
-		OnStall:   v.recordStall,
-		OnFenced:  func(uint32) { v.set.postCallback(func() { v.set.handleHeld(v) }) },
-		OnDeposed: func(fence vdisk.Epoch) { v.set.postCallback(func() { config.OnDeposed(fence.GrantNumber()) }) },
+		Grant:         assignment.Grant,
+		Segments:      slices.Clone(assignment.Segments),
+		State:         state,
+		GetFenceDelay: config.GetFenceDelay,
+		OnStall:       v.recordStall,
+		OnFenced:      func(uint32) { v.set.postCallback(func() { v.set.handleHeld(v) }) },
+		OnDeposed:     func(fence vdisk.Epoch) { v.set.postCallback(func() { config.OnDeposed(fence.GrantNumber()) }) },
 		OnSegment: func(token []byte) {
 			tokens := [][]byte{slices.Clone(token)}
 			v.set.postCallback(func() { config.OnSegments(v.spec.Id, tokens) })

@@ -38,6 +38,9 @@ type Config struct {
 	// OnStall fires when the reason why the disk waits changes, and with the zero Stall when the wait ends.
 	// It repeats a Stall with NeedsRecovery.
 	OnStall func(Stall)
+	// GetFenceDelay returns how long the first Start after a handoff postpones its explicit fences. Requests
+	// carry their own, so only OnFenced and OnHeld wait. Unlike the others, it runs with a lock held.
+	GetFenceDelay func() time.Duration
 }
 
 // Attachment is one disk under one grant. It implements vdisk.Storage.
@@ -72,7 +75,9 @@ type Attachment struct {
 	isClosed bool
 
 	retryDeadline, stallDeadline time.Duration
-	reportedStall                Stall
+	// fenceDeadline is that of the session's postponed fences.
+	fenceDeadline time.Duration
+	reportedStall Stall
 	// callbacks wait for unlockAndNotify.
 	callbacks []func()
 }
@@ -91,7 +96,7 @@ func (c *Client) Attach(config Config) (*Attachment, error) {
 }
 
 func (c *Client) attachGrant(grant vdisk.Grant, config Config) (*Attachment, error) {
-	a := &Attachment{client: c, config: config, grant: grant, retryDeadline: noDeadline, stallDeadline: noDeadline}
+	a := &Attachment{client: c, config: config, grant: grant, retryDeadline: noDeadline, stallDeadline: noDeadline, fenceDeadline: noDeadline}
 	configs, err := a.verifyAllConfigs(config.Segments)
 	if err != nil {
 		return nil, err
@@ -169,9 +174,7 @@ func (a *Attachment) Start(mode vdisk.StartMode, complete vdisk.Completer) (vdis
 	a.scheduleStallCheck(a.session.startTime)
 	a.scheduleOutageReport()
 	a.session.scheduleFenceRefresh(a.session.startTime)
-	for index := range a.segments {
-		a.queueControlToAll(&a.segments[index], a.session.getFenceKind(index))
-	}
+	a.session.scheduleFences(previous)
 	return a.session, nil
 }
 
@@ -319,6 +322,7 @@ func (a *Attachment) tick(now time.Duration) {
 	}
 	a.client.scheduleTick(a.retryDeadline)
 	if a.session != nil {
+		a.session.sendDueFences(now)
 		a.session.sendHedges(now)
 		a.session.resendLostOperations(now)
 		a.session.sendIdleWatermarks(now)

@@ -1,8 +1,34 @@
 package client
 
 import (
+	"time"
+
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
 )
+
+// scheduleFences follows the start of a session, whose predecessor had the epoch previous.
+func (s *session) scheduleFences(previous vdisk.Epoch) {
+	a := s.attachment
+	a.fenceDeadline = s.startTime
+	if isHandoff := previous.GrantNumber() < a.grant.Number && !a.state.isRecoveryPending(); isHandoff && a.config.GetFenceDelay != nil {
+		a.fenceDeadline += a.config.GetFenceDelay()
+	}
+	s.sendDueFences(s.startTime)
+}
+
+// sendDueFences sends the session's first fence to every member of every segment.
+func (s *session) sendDueFences(now time.Duration) {
+	a := s.attachment
+	if now < a.fenceDeadline {
+		a.client.scheduleTick(a.fenceDeadline)
+		return
+	}
+	a.fenceDeadline = noDeadline
+	for index := range a.segments {
+		a.queueControlToAll(&a.segments[index], s.getFenceKind(index))
+	}
+}
 
 // handleStoppedSessionReply takes the acknowledgement of the fence from a reply, and passes it to the listener.
 func (a *Attachment) handleStoppedSessionReply(seg *segment, slot int, reply *wire.Message) {

@@ -69,6 +69,14 @@ func (d driver) Destroy(path string) error {
 	return nil
 }
 
+// GetFenceDelay implements lifecycle.Priority. A striped disk postpones its fences, as in a storm.
+func (a *agent) GetFenceDelay() time.Duration {
+	if a.world.profile.isStriped {
+		return 20 * time.Millisecond
+	}
+	return 0
+}
+
 // RaiseGuest, ScheduleReplay and WaitForTeardownTurn implement lifecycle.Priority for a host with one VM.
 func (a *agent) RaiseGuest(guest vmm.Instance) (lower func()) { return guest.RaisePriority() }
 func (a *agent) ScheduleReplay(replay func())                 { replay() }

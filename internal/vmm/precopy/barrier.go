@@ -6,11 +6,14 @@ import (
 	"time"
 )
 
-// The last two rounds start at most this long before a barrier's time.
+// The last two rounds of a quiet guest start at most this long before a barrier's time.
 const (
 	earlyRoundLead = 600 * time.Millisecond
 	lastRoundLead  = 160 * time.Millisecond
 )
+
+// busyRoundLeads are those of the further rounds of a guest that would take many pages into its pause.
+var busyRoundLeads = [...]time.Duration{32 * time.Millisecond, 8 * time.Millisecond}
 
 // waitForBarrier returns at pauseTime. Until then it keeps the dirty set small.
 func (c *Copier) waitForBarrier(ctx context.Context, pauseTime time.Time) error {
@@ -27,6 +30,11 @@ func (c *Copier) waitForBarrier(ctx context.Context, pauseTime time.Time) error 
 	}
 	if err := c.sendRoundAhead(ctx, pauseTime, lastRoundLead, 0); err != nil {
 		return err
+	}
+	for _, lead := range busyRoundLeads {
+		if err := c.sendRoundAhead(ctx, pauseTime, lead, negligibleBytes); err != nil {
+			return err
+		}
 	}
 	return c.idleUntil(ctx, pauseTime)
 }
