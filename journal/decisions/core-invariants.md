@@ -33,4 +33,6 @@ An open attempt's state, result and hold decide when it ends, so they are writte
 
 The guess was that the comparison would catch nearly all. It cannot where another edit puts the same record into the same group, which is usual now that each assignment saves. The two survivors are of that kind by a reading of the code: a host's or store's Hello writes its record anyway, and an adopted VM's first report raises its grant counter.
 
+**Removing 20 whole statements.** `tools/mutate-writes.py 20270110 20` also removes the assignment, so the static test cannot help. Three of the 20, from 179, survived: a disk's mark after an unrecorded migration, the tombstone after a start that presumed a host down, and the record of a host that only the replicas know. `unrecordedcopy_test.go` now fails for each. At that rate about 25 of the other 159 have no test of their effect.
+
 **Size of `Core`.** It had 496 methods, and 445 after the grants had moved. Machines and controllers took about 90, waves about 130, and features, attempts, calls and the store API 34. It declares 191. The calls of the operator API that moved are promoted from three embedded services.
