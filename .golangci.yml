@@ -8,6 +8,7 @@ linters:
     - copyloopvar
     - depguard
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -38,6 +39,10 @@ linters:
           deny:
             - pkg: drainless/
               desc: the checker imports nothing that it checks
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: it can crash the race detector; use virtualtime.RunTest
   exclusions:
     generated: strict
     presets:
