@@ -6,6 +6,7 @@ import (
 	"drainless/internal/controller/core/calls"
 
 	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/text"
 
 	"google.golang.org/grpc/codes"
@@ -152,7 +153,10 @@ func (c *Core) advanceStop(v *vm) {
 		v.edit().Start, v.edit().StoppedGrantNumber = nil, max(v.StoppedGrantNumber, v.LastGrantNumber)
 	}
 	request := v.Stop
-	v.grants.CollectFinalPositions()
+	if !request.DeleteDisks && !v.grants.CollectFinalPositions() {
+		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, "waiting for the store nodes to report their positions")
+		return
+	}
 	v.edit().Stop, v.edit().IsLost, v.edit().Reason = nil, false, ""
 	if request.DeleteVm {
 		c.removeVM(v, request.DeleteDisks, permit)

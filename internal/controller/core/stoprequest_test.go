@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/controller/core/coretest"
 
@@ -86,6 +87,25 @@ func TestFailedStopStaysFailedThroughAMigration(t *testing.T) {
 			c.ReconnectHost(c.Hosts[1])
 			require.Equal(t, "host-1", c.GetVM("vm").LastHost)
 			coretest.RequireRefusal(c, (*core.Core).StopVM, request, codes.Aborted, "the last stop failed")
+		})
+	}
+}
+
+func TestStopOfALostVMWaitsForThePositionsOfItsReplicas(t *testing.T) {
+	for name, answerDelay := range map[string]time.Duration{"slow answers": 3 * time.Second, "no answers": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, 1, 1, 3)
+			c.CreateVM("vm", "host-0")
+			c.Hosts[0].Reboot(0)
+			c.WaitForVMState("vm", coretest.StateLost)
+			for _, s := range c.Stores {
+				session := c.Term.Sessions[s.Name]
+				receive := c.Term.Receivers[session]
+				c.Term.Receivers[session] = func(command proto.Message) { c.World.Schedule(answerDelay, func() { receive(command) }) }
+			}
+			startTime := c.World.Now()
+			c.StopAndWait("vm")
+			require.InDelta(t, min(answerDelay, 10*time.Second), c.World.Now().Sub(startTime), float64(time.Second))
 		})
 	}
 }

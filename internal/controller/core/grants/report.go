@@ -86,11 +86,18 @@ func (s *Set) SkipUnusedGrant(number uint32) {
 	}
 }
 
-// CollectFinalPositions follows a completed stop. It asks the replicas of each disk whose last user has left no exact positions.
-func (s *Set) CollectFinalPositions() {
+// CollectFinalPositions is the last step of a stop. It asks the replicas of each disk whose last user has left no
+// exact positions, and reports whether a quorum has answered or the requests have timed out. If not, it queues the VM later.
+func (s *Set) CollectFinalPositions() (isDone bool) {
 	for _, l := range s.ledgers {
-		if l.isReconciled() && l.disk.OperatorGrantNumber == 0 && l.disk.ExactGrantNumber < l.getLastNumber() {
-			s.config.Storage.CollectFinalPositions(l.disk, l.getLastNumber())
+		if !s.isCollectingPositions && l.isReconciled() && l.disk.OperatorGrantNumber == 0 && l.disk.ExactGrantNumber < l.getLastNumber() {
+			s.pendingCollectionCount++
+			s.config.Storage.CollectFinalPositions(l.disk, l.getLastNumber(), func() {
+				s.pendingCollectionCount--
+				s.vm.QueueReconcile()
+			})
 		}
 	}
+	s.isCollectingPositions = s.pendingCollectionCount > 0
+	return !s.isCollectingPositions
 }

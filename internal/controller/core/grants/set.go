@@ -29,6 +29,9 @@ type Set struct {
 	ledgers []*Ledger
 	// confirmationTime is when to record that a host has reported the VM running, or zero.
 	confirmationTime time.Time
+	// isCollectingPositions lasts until CollectFinalPositions has reported that it is done.
+	isCollectingPositions  bool
+	pendingCollectionCount int
 }
 
 // NewSet returns the set of a VM, without disks.

@@ -11,8 +11,8 @@ type finalPositions struct {
 }
 
 // CollectFinalPositions requires that every holder of a grant of d up to grantNumber has ended. The result lasts for this term.
-func (m *Manager) CollectFinalPositions(d *Disk, grantNumber uint32) {
-	requestID := m.startSurvey(&Survey{diskID: d.Id, endsAtQuorum: true, onDone: func(*Survey, error) {}})
+func (m *Manager) CollectFinalPositions(d *Disk, grantNumber uint32, onDone func()) {
+	requestID := m.startSurvey(&Survey{diskID: d.Id, endsAtQuorum: true, onDone: func(*Survey, error) { onDone() }})
 	d.finalPositions = finalPositions{requestID, grantNumber, map[replicaKey]*nodepb.WitnessedPosition{}}
 }
 
