@@ -44,9 +44,12 @@ type Disk struct {
 	// The segments whose requests wait, because too few replicas can take them.
 	WaitingSegmentCount uint32 `protobuf:"varint,11,opt,name=waiting_segment_count,json=waitingSegmentCount,proto3" json:"waiting_segment_count,omitempty"`
 	// Why the first waiting segment waits, or else why the first degraded one is degraded.
-	Problem       string `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problem string `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The limits on its guest's reads and writes. Zero is none.
+	MaxIops           uint64 `protobuf:"varint,40,opt,name=max_iops,json=maxIops,proto3" json:"max_iops,omitempty"`
+	MaxBytesPerSecond uint64 `protobuf:"varint,41,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
@@ -168,6 +171,20 @@ func (x *Disk) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *Disk) GetMaxIops() uint64 {
+	if x != nil {
+		return x.MaxIops
+	}
+	return 0
+}
+
+func (x *Disk) GetMaxBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBytesPerSecond
+	}
+	return 0
 }
 
 type CreateDiskRequest struct {
@@ -1242,11 +1259,92 @@ func (x *AdoptDiskRequest) GetName() string {
 	return ""
 }
 
+// The answer comes once a running guest has the settings, which waits for an open migration.
+// After ABORTED they are pending, and apply when the cause has ended. An absent field stays as it is.
+type UpdateDiskRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// A multiple of 4096, and not below the current size.
+	SizeBytes *uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3,oneof" json:"size_bytes,omitempty"`
+	// At least 10, or zero for no limit.
+	MaxIops *uint64 `protobuf:"varint,4,opt,name=max_iops,json=maxIops,proto3,oneof" json:"max_iops,omitempty"`
+	// At least 1 MiB, or zero for no limit.
+	MaxBytesPerSecond *uint64 `protobuf:"varint,5,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3,oneof" json:"max_bytes_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *UpdateDiskRequest) Reset() {
+	*x = UpdateDiskRequest{}
+	mi := &file_api_v1_disk_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateDiskRequest) ProtoMessage() {}
+
+func (x *UpdateDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateDiskRequest.ProtoReflect.Descriptor instead.
+func (*UpdateDiskRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UpdateDiskRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *UpdateDiskRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdateDiskRequest) GetSizeBytes() uint64 {
+	if x != nil && x.SizeBytes != nil {
+		return *x.SizeBytes
+	}
+	return 0
+}
+
+func (x *UpdateDiskRequest) GetMaxIops() uint64 {
+	if x != nil && x.MaxIops != nil {
+		return *x.MaxIops
+	}
+	return 0
+}
+
+func (x *UpdateDiskRequest) GetMaxBytesPerSecond() uint64 {
+	if x != nil && x.MaxBytesPerSecond != nil {
+		return *x.MaxBytesPerSecond
+	}
+	return 0
+}
+
 var File_api_v1_disk_proto protoreflect.FileDescriptor
 
 const file_api_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/disk.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xb6\x03\n" +
+	"\x11api/v1/disk.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\x82\x04\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1262,7 +1360,9 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\ris_incomplete\x18\n" +
 	" \x01(\bR\fisIncomplete\x122\n" +
 	"\x15waiting_segment_count\x18\v \x01(\rR\x13waitingSegmentCount\x12\x18\n" +
-	"\aproblem\x18\f \x01(\tR\aproblem\"\xac\x01\n" +
+	"\aproblem\x18\f \x01(\tR\aproblem\x12\x19\n" +
+	"\bmax_iops\x18( \x01(\x04R\amaxIops\x12/\n" +
+	"\x14max_bytes_per_second\x18) \x01(\x04R\x11maxBytesPerSecond\"\xac\x01\n" +
 	"\x11CreateDiskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
@@ -1345,7 +1445,18 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04nameB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xf5\x01\n" +
+	"\x11UpdateDiskRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04H\x00R\tsizeBytes\x88\x01\x01\x12\x1e\n" +
+	"\bmax_iops\x18\x04 \x01(\x04H\x01R\amaxIops\x88\x01\x01\x124\n" +
+	"\x14max_bytes_per_second\x18\x05 \x01(\x04H\x02R\x11maxBytesPerSecond\x88\x01\x01B\r\n" +
+	"\v_size_bytesB\v\n" +
+	"\t_max_iopsB\x17\n" +
+	"\x15_max_bytes_per_secondB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_disk_proto_rawDescOnce sync.Once
@@ -1359,7 +1470,7 @@ func file_api_v1_disk_proto_rawDescGZIP() []byte {
 	return file_api_v1_disk_proto_rawDescData
 }
 
-var file_api_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_v1_disk_proto_goTypes = []any{
 	(*Disk)(nil),                    // 0: drainless.v1.Disk
 	(*CreateDiskRequest)(nil),       // 1: drainless.v1.CreateDiskRequest
@@ -1380,14 +1491,15 @@ var file_api_v1_disk_proto_goTypes = []any{
 	(*ListOrphanDisksRequest)(nil),  // 16: drainless.v1.ListOrphanDisksRequest
 	(*ListOrphanDisksResponse)(nil), // 17: drainless.v1.ListOrphanDisksResponse
 	(*AdoptDiskRequest)(nil),        // 18: drainless.v1.AdoptDiskRequest
-	(*Page)(nil),                    // 19: drainless.v1.Page
+	(*UpdateDiskRequest)(nil),       // 19: drainless.v1.UpdateDiskRequest
+	(*Page)(nil),                    // 20: drainless.v1.Page
 }
 var file_api_v1_disk_proto_depIdxs = []int32{
-	19, // 0: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
+	20, // 0: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
 	0,  // 1: drainless.v1.ListDisksResponse.disks:type_name -> drainless.v1.Disk
 	0,  // 2: drainless.v1.GrantDiskResponse.disk:type_name -> drainless.v1.Disk
 	14, // 3: drainless.v1.RecoveryPlan.segments:type_name -> drainless.v1.SegmentRecovery
-	19, // 4: drainless.v1.ListOrphanDisksRequest.page:type_name -> drainless.v1.Page
+	20, // 4: drainless.v1.ListOrphanDisksRequest.page:type_name -> drainless.v1.Page
 	15, // 5: drainless.v1.ListOrphanDisksResponse.disks:type_name -> drainless.v1.OrphanDisk
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
@@ -1404,13 +1516,14 @@ func file_api_v1_disk_proto_init() {
 	file_api_v1_page_proto_init()
 	file_api_v1_disk_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_v1_disk_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_v1_disk_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_disk_proto_rawDesc), len(file_api_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

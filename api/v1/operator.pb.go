@@ -38,14 +38,16 @@ var File_api_v1_operator_proto protoreflect.FileDescriptor
 
 const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\x81\x1f\n" +
+	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xc4\x1f\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12W\n" +
 	"\x10ReconcileCluster\x12%.drainless.v1.ReconcileClusterRequest\x1a\x1c.drainless.v1.Reconciliation\x12A\n" +
 	"\n" +
 	"CreateDisk\x12\x1f.drainless.v1.CreateDiskRequest\x1a\x12.drainless.v1.Disk\x12L\n" +
-	"\tListDisks\x12\x1e.drainless.v1.ListDisksRequest\x1a\x1f.drainless.v1.ListDisksResponse\x12O\n" +
+	"\tListDisks\x12\x1e.drainless.v1.ListDisksRequest\x1a\x1f.drainless.v1.ListDisksResponse\x12A\n" +
+	"\n" +
+	"UpdateDisk\x12\x1f.drainless.v1.UpdateDiskRequest\x1a\x12.drainless.v1.Disk\x12O\n" +
 	"\n" +
 	"DeleteDisk\x12\x1f.drainless.v1.DeleteDiskRequest\x1a .drainless.v1.DeleteDiskResponse\x12L\n" +
 	"\tGrantDisk\x12\x1e.drainless.v1.GrantDiskRequest\x1a\x1f.drainless.v1.GrantDiskResponse\x12[\n" +
@@ -103,87 +105,88 @@ var file_api_v1_operator_proto_goTypes = []any{
 	(*ReconcileClusterRequest)(nil),     // 2: drainless.v1.ReconcileClusterRequest
 	(*CreateDiskRequest)(nil),           // 3: drainless.v1.CreateDiskRequest
 	(*ListDisksRequest)(nil),            // 4: drainless.v1.ListDisksRequest
-	(*DeleteDiskRequest)(nil),           // 5: drainless.v1.DeleteDiskRequest
-	(*GrantDiskRequest)(nil),            // 6: drainless.v1.GrantDiskRequest
-	(*RenewDiskGrantRequest)(nil),       // 7: drainless.v1.RenewDiskGrantRequest
-	(*ReleaseDiskRequest)(nil),          // 8: drainless.v1.ReleaseDiskRequest
-	(*RecoverDiskRequest)(nil),          // 9: drainless.v1.RecoverDiskRequest
-	(*ListOrphanDisksRequest)(nil),      // 10: drainless.v1.ListOrphanDisksRequest
-	(*AdoptDiskRequest)(nil),            // 11: drainless.v1.AdoptDiskRequest
-	(*CreateVmRequest)(nil),             // 12: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),              // 13: drainless.v1.ListVmsRequest
-	(*GetVmRequest)(nil),                // 14: drainless.v1.GetVmRequest
-	(*UpdateVmRequest)(nil),             // 15: drainless.v1.UpdateVmRequest
-	(*MigrateVmRequest)(nil),            // 16: drainless.v1.MigrateVmRequest
-	(*StopVmRequest)(nil),               // 17: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),              // 18: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),             // 19: drainless.v1.DeleteVmRequest
-	(*ControlGuestRequest)(nil),         // 20: drainless.v1.ControlGuestRequest
-	(*ListHostsRequest)(nil),            // 21: drainless.v1.ListHostsRequest
-	(*GetHostRequest)(nil),              // 22: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),          // 23: drainless.v1.CordonHostsRequest
-	(*UncordonHostsRequest)(nil),        // 24: drainless.v1.UncordonHostsRequest
-	(*DrainHostsRequest)(nil),           // 25: drainless.v1.DrainHostsRequest
-	(*GetDrainRequest)(nil),             // 26: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),      // 27: drainless.v1.ConfirmHostDownRequest
-	(*RemoveHostRequest)(nil),           // 28: drainless.v1.RemoveHostRequest
-	(*ApproveHostsRequest)(nil),         // 29: drainless.v1.ApproveHostsRequest
-	(*WaitForSafeHostsRequest)(nil),     // 30: drainless.v1.WaitForSafeHostsRequest
-	(*PlanWaveRequest)(nil),             // 31: drainless.v1.PlanWaveRequest
-	(*StartWaveRequest)(nil),            // 32: drainless.v1.StartWaveRequest
-	(*GetWaveRequest)(nil),              // 33: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),            // 34: drainless.v1.ListWavesRequest
-	(*ControlWaveRequest)(nil),          // 35: drainless.v1.ControlWaveRequest
-	(*ListWaveHostsRequest)(nil),        // 36: drainless.v1.ListWaveHostsRequest
-	(*ClaimWaveHostsRequest)(nil),       // 37: drainless.v1.ClaimWaveHostsRequest
-	(*ExchangeWaveNoticesRequest)(nil),  // 38: drainless.v1.ExchangeWaveNoticesRequest
-	(*AcknowledgePatchRequest)(nil),     // 39: drainless.v1.AcknowledgePatchRequest
-	(*ListMigrationsRequest)(nil),       // 40: drainless.v1.ListMigrationsRequest
-	(*GetMigrationRequest)(nil),         // 41: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),      // 42: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),     // 43: drainless.v1.ResolveMigrationRequest
-	(*ListStoresRequest)(nil),           // 44: drainless.v1.ListStoresRequest
-	(*AddStoreRequest)(nil),             // 45: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),          // 46: drainless.v1.RemoveStoreRequest
-	(*SetStoreMaintenanceRequest)(nil),  // 47: drainless.v1.SetStoreMaintenanceRequest
-	(*ConfirmStoreEmptyRequest)(nil),    // 48: drainless.v1.ConfirmStoreEmptyRequest
-	(*ConfirmStoreDownRequest)(nil),     // 49: drainless.v1.ConfirmStoreDownRequest
-	(*AbandonStoreRequest)(nil),         // 50: drainless.v1.AbandonStoreRequest
-	(*GetLeaderResponse)(nil),           // 51: drainless.v1.GetLeaderResponse
-	(*ClusterStatus)(nil),               // 52: drainless.v1.ClusterStatus
-	(*Reconciliation)(nil),              // 53: drainless.v1.Reconciliation
-	(*Disk)(nil),                        // 54: drainless.v1.Disk
-	(*ListDisksResponse)(nil),           // 55: drainless.v1.ListDisksResponse
-	(*DeleteDiskResponse)(nil),          // 56: drainless.v1.DeleteDiskResponse
-	(*GrantDiskResponse)(nil),           // 57: drainless.v1.GrantDiskResponse
-	(*RenewDiskGrantResponse)(nil),      // 58: drainless.v1.RenewDiskGrantResponse
-	(*ReleaseDiskResponse)(nil),         // 59: drainless.v1.ReleaseDiskResponse
-	(*RecoveryPlan)(nil),                // 60: drainless.v1.RecoveryPlan
-	(*ListOrphanDisksResponse)(nil),     // 61: drainless.v1.ListOrphanDisksResponse
-	(*Vm)(nil),                          // 62: drainless.v1.Vm
-	(*ListVmsResponse)(nil),             // 63: drainless.v1.ListVmsResponse
-	(*MigrateVmResponse)(nil),           // 64: drainless.v1.MigrateVmResponse
-	(*DeleteVmResponse)(nil),            // 65: drainless.v1.DeleteVmResponse
-	(*GuestStatus)(nil),                 // 66: drainless.v1.GuestStatus
-	(*ListHostsResponse)(nil),           // 67: drainless.v1.ListHostsResponse
-	(*Host)(nil),                        // 68: drainless.v1.Host
-	(*CordonHostsResponse)(nil),         // 69: drainless.v1.CordonHostsResponse
-	(*UncordonHostsResponse)(nil),       // 70: drainless.v1.UncordonHostsResponse
-	(*Drain)(nil),                       // 71: drainless.v1.Drain
-	(*RemoveHostResponse)(nil),          // 72: drainless.v1.RemoveHostResponse
-	(*ApproveHostsResponse)(nil),        // 73: drainless.v1.ApproveHostsResponse
-	(*WaitForSafeHostsResponse)(nil),    // 74: drainless.v1.WaitForSafeHostsResponse
-	(*WavePlan)(nil),                    // 75: drainless.v1.WavePlan
-	(*Wave)(nil),                        // 76: drainless.v1.Wave
-	(*ListWavesResponse)(nil),           // 77: drainless.v1.ListWavesResponse
-	(*ListWaveHostsResponse)(nil),       // 78: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsResponse)(nil),      // 79: drainless.v1.ClaimWaveHostsResponse
-	(*ExchangeWaveNoticesResponse)(nil), // 80: drainless.v1.ExchangeWaveNoticesResponse
-	(*AcknowledgePatchResponse)(nil),    // 81: drainless.v1.AcknowledgePatchResponse
-	(*ListMigrationsResponse)(nil),      // 82: drainless.v1.ListMigrationsResponse
-	(*Migration)(nil),                   // 83: drainless.v1.Migration
-	(*ListStoresResponse)(nil),          // 84: drainless.v1.ListStoresResponse
-	(*Store)(nil),                       // 85: drainless.v1.Store
+	(*UpdateDiskRequest)(nil),           // 5: drainless.v1.UpdateDiskRequest
+	(*DeleteDiskRequest)(nil),           // 6: drainless.v1.DeleteDiskRequest
+	(*GrantDiskRequest)(nil),            // 7: drainless.v1.GrantDiskRequest
+	(*RenewDiskGrantRequest)(nil),       // 8: drainless.v1.RenewDiskGrantRequest
+	(*ReleaseDiskRequest)(nil),          // 9: drainless.v1.ReleaseDiskRequest
+	(*RecoverDiskRequest)(nil),          // 10: drainless.v1.RecoverDiskRequest
+	(*ListOrphanDisksRequest)(nil),      // 11: drainless.v1.ListOrphanDisksRequest
+	(*AdoptDiskRequest)(nil),            // 12: drainless.v1.AdoptDiskRequest
+	(*CreateVmRequest)(nil),             // 13: drainless.v1.CreateVmRequest
+	(*ListVmsRequest)(nil),              // 14: drainless.v1.ListVmsRequest
+	(*GetVmRequest)(nil),                // 15: drainless.v1.GetVmRequest
+	(*UpdateVmRequest)(nil),             // 16: drainless.v1.UpdateVmRequest
+	(*MigrateVmRequest)(nil),            // 17: drainless.v1.MigrateVmRequest
+	(*StopVmRequest)(nil),               // 18: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),              // 19: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),             // 20: drainless.v1.DeleteVmRequest
+	(*ControlGuestRequest)(nil),         // 21: drainless.v1.ControlGuestRequest
+	(*ListHostsRequest)(nil),            // 22: drainless.v1.ListHostsRequest
+	(*GetHostRequest)(nil),              // 23: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),          // 24: drainless.v1.CordonHostsRequest
+	(*UncordonHostsRequest)(nil),        // 25: drainless.v1.UncordonHostsRequest
+	(*DrainHostsRequest)(nil),           // 26: drainless.v1.DrainHostsRequest
+	(*GetDrainRequest)(nil),             // 27: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),      // 28: drainless.v1.ConfirmHostDownRequest
+	(*RemoveHostRequest)(nil),           // 29: drainless.v1.RemoveHostRequest
+	(*ApproveHostsRequest)(nil),         // 30: drainless.v1.ApproveHostsRequest
+	(*WaitForSafeHostsRequest)(nil),     // 31: drainless.v1.WaitForSafeHostsRequest
+	(*PlanWaveRequest)(nil),             // 32: drainless.v1.PlanWaveRequest
+	(*StartWaveRequest)(nil),            // 33: drainless.v1.StartWaveRequest
+	(*GetWaveRequest)(nil),              // 34: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),            // 35: drainless.v1.ListWavesRequest
+	(*ControlWaveRequest)(nil),          // 36: drainless.v1.ControlWaveRequest
+	(*ListWaveHostsRequest)(nil),        // 37: drainless.v1.ListWaveHostsRequest
+	(*ClaimWaveHostsRequest)(nil),       // 38: drainless.v1.ClaimWaveHostsRequest
+	(*ExchangeWaveNoticesRequest)(nil),  // 39: drainless.v1.ExchangeWaveNoticesRequest
+	(*AcknowledgePatchRequest)(nil),     // 40: drainless.v1.AcknowledgePatchRequest
+	(*ListMigrationsRequest)(nil),       // 41: drainless.v1.ListMigrationsRequest
+	(*GetMigrationRequest)(nil),         // 42: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),      // 43: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),     // 44: drainless.v1.ResolveMigrationRequest
+	(*ListStoresRequest)(nil),           // 45: drainless.v1.ListStoresRequest
+	(*AddStoreRequest)(nil),             // 46: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),          // 47: drainless.v1.RemoveStoreRequest
+	(*SetStoreMaintenanceRequest)(nil),  // 48: drainless.v1.SetStoreMaintenanceRequest
+	(*ConfirmStoreEmptyRequest)(nil),    // 49: drainless.v1.ConfirmStoreEmptyRequest
+	(*ConfirmStoreDownRequest)(nil),     // 50: drainless.v1.ConfirmStoreDownRequest
+	(*AbandonStoreRequest)(nil),         // 51: drainless.v1.AbandonStoreRequest
+	(*GetLeaderResponse)(nil),           // 52: drainless.v1.GetLeaderResponse
+	(*ClusterStatus)(nil),               // 53: drainless.v1.ClusterStatus
+	(*Reconciliation)(nil),              // 54: drainless.v1.Reconciliation
+	(*Disk)(nil),                        // 55: drainless.v1.Disk
+	(*ListDisksResponse)(nil),           // 56: drainless.v1.ListDisksResponse
+	(*DeleteDiskResponse)(nil),          // 57: drainless.v1.DeleteDiskResponse
+	(*GrantDiskResponse)(nil),           // 58: drainless.v1.GrantDiskResponse
+	(*RenewDiskGrantResponse)(nil),      // 59: drainless.v1.RenewDiskGrantResponse
+	(*ReleaseDiskResponse)(nil),         // 60: drainless.v1.ReleaseDiskResponse
+	(*RecoveryPlan)(nil),                // 61: drainless.v1.RecoveryPlan
+	(*ListOrphanDisksResponse)(nil),     // 62: drainless.v1.ListOrphanDisksResponse
+	(*Vm)(nil),                          // 63: drainless.v1.Vm
+	(*ListVmsResponse)(nil),             // 64: drainless.v1.ListVmsResponse
+	(*MigrateVmResponse)(nil),           // 65: drainless.v1.MigrateVmResponse
+	(*DeleteVmResponse)(nil),            // 66: drainless.v1.DeleteVmResponse
+	(*GuestStatus)(nil),                 // 67: drainless.v1.GuestStatus
+	(*ListHostsResponse)(nil),           // 68: drainless.v1.ListHostsResponse
+	(*Host)(nil),                        // 69: drainless.v1.Host
+	(*CordonHostsResponse)(nil),         // 70: drainless.v1.CordonHostsResponse
+	(*UncordonHostsResponse)(nil),       // 71: drainless.v1.UncordonHostsResponse
+	(*Drain)(nil),                       // 72: drainless.v1.Drain
+	(*RemoveHostResponse)(nil),          // 73: drainless.v1.RemoveHostResponse
+	(*ApproveHostsResponse)(nil),        // 74: drainless.v1.ApproveHostsResponse
+	(*WaitForSafeHostsResponse)(nil),    // 75: drainless.v1.WaitForSafeHostsResponse
+	(*WavePlan)(nil),                    // 76: drainless.v1.WavePlan
+	(*Wave)(nil),                        // 77: drainless.v1.Wave
+	(*ListWavesResponse)(nil),           // 78: drainless.v1.ListWavesResponse
+	(*ListWaveHostsResponse)(nil),       // 79: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsResponse)(nil),      // 80: drainless.v1.ClaimWaveHostsResponse
+	(*ExchangeWaveNoticesResponse)(nil), // 81: drainless.v1.ExchangeWaveNoticesResponse
+	(*AcknowledgePatchResponse)(nil),    // 82: drainless.v1.AcknowledgePatchResponse
+	(*ListMigrationsResponse)(nil),      // 83: drainless.v1.ListMigrationsResponse
+	(*Migration)(nil),                   // 84: drainless.v1.Migration
+	(*ListStoresResponse)(nil),          // 85: drainless.v1.ListStoresResponse
+	(*Store)(nil),                       // 86: drainless.v1.Store
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
@@ -191,105 +194,107 @@ var file_api_v1_operator_proto_depIdxs = []int32{
 	2,  // 2: drainless.v1.OperatorService.ReconcileCluster:input_type -> drainless.v1.ReconcileClusterRequest
 	3,  // 3: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
 	4,  // 4: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
-	5,  // 5: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
-	6,  // 6: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
-	7,  // 7: drainless.v1.OperatorService.RenewDiskGrant:input_type -> drainless.v1.RenewDiskGrantRequest
-	8,  // 8: drainless.v1.OperatorService.ReleaseDisk:input_type -> drainless.v1.ReleaseDiskRequest
-	9,  // 9: drainless.v1.OperatorService.RecoverDisk:input_type -> drainless.v1.RecoverDiskRequest
-	10, // 10: drainless.v1.OperatorService.ListOrphanDisks:input_type -> drainless.v1.ListOrphanDisksRequest
-	11, // 11: drainless.v1.OperatorService.AdoptDisk:input_type -> drainless.v1.AdoptDiskRequest
-	12, // 12: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
-	13, // 13: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
-	14, // 14: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
-	15, // 15: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
-	16, // 16: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
-	17, // 17: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
-	18, // 18: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
-	19, // 19: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
-	20, // 20: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
-	21, // 21: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
-	22, // 22: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
-	23, // 23: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
-	24, // 24: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
-	25, // 25: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
-	26, // 26: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
-	27, // 27: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
-	28, // 28: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
-	29, // 29: drainless.v1.OperatorService.ApproveHosts:input_type -> drainless.v1.ApproveHostsRequest
-	30, // 30: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	31, // 31: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
-	32, // 32: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
-	33, // 33: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
-	34, // 34: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
-	35, // 35: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
-	36, // 36: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
-	37, // 37: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
-	38, // 38: drainless.v1.OperatorService.ExchangeWaveNotices:input_type -> drainless.v1.ExchangeWaveNoticesRequest
-	39, // 39: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
-	40, // 40: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	41, // 41: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	42, // 42: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	43, // 43: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	44, // 44: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	45, // 45: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	46, // 46: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	47, // 47: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
-	48, // 48: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
-	49, // 49: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
-	50, // 50: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
-	51, // 51: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	52, // 52: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	53, // 53: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
-	54, // 54: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	55, // 55: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	56, // 56: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	57, // 57: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	58, // 58: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
-	59, // 59: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
-	60, // 60: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
-	61, // 61: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
-	54, // 62: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
-	62, // 63: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	63, // 64: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	62, // 65: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	62, // 66: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
-	64, // 67: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	62, // 68: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	62, // 69: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	65, // 70: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	66, // 71: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	67, // 72: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	68, // 73: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	69, // 74: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	70, // 75: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	71, // 76: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	71, // 77: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	68, // 78: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	72, // 79: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
-	73, // 80: drainless.v1.OperatorService.ApproveHosts:output_type -> drainless.v1.ApproveHostsResponse
-	74, // 81: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	75, // 82: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	76, // 83: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	76, // 84: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	77, // 85: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	76, // 86: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	78, // 87: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	79, // 88: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	80, // 89: drainless.v1.OperatorService.ExchangeWaveNotices:output_type -> drainless.v1.ExchangeWaveNoticesResponse
-	81, // 90: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	82, // 91: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	83, // 92: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	83, // 93: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	62, // 94: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	84, // 95: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	85, // 96: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	85, // 97: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	85, // 98: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
-	85, // 99: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
-	85, // 100: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
-	85, // 101: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
-	51, // [51:102] is the sub-list for method output_type
-	0,  // [0:51] is the sub-list for method input_type
+	5,  // 5: drainless.v1.OperatorService.UpdateDisk:input_type -> drainless.v1.UpdateDiskRequest
+	6,  // 6: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
+	7,  // 7: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
+	8,  // 8: drainless.v1.OperatorService.RenewDiskGrant:input_type -> drainless.v1.RenewDiskGrantRequest
+	9,  // 9: drainless.v1.OperatorService.ReleaseDisk:input_type -> drainless.v1.ReleaseDiskRequest
+	10, // 10: drainless.v1.OperatorService.RecoverDisk:input_type -> drainless.v1.RecoverDiskRequest
+	11, // 11: drainless.v1.OperatorService.ListOrphanDisks:input_type -> drainless.v1.ListOrphanDisksRequest
+	12, // 12: drainless.v1.OperatorService.AdoptDisk:input_type -> drainless.v1.AdoptDiskRequest
+	13, // 13: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
+	14, // 14: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
+	15, // 15: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
+	16, // 16: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
+	17, // 17: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
+	18, // 18: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
+	19, // 19: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
+	20, // 20: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
+	21, // 21: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
+	22, // 22: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
+	23, // 23: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
+	24, // 24: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
+	25, // 25: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
+	26, // 26: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
+	27, // 27: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
+	28, // 28: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
+	29, // 29: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
+	30, // 30: drainless.v1.OperatorService.ApproveHosts:input_type -> drainless.v1.ApproveHostsRequest
+	31, // 31: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	32, // 32: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
+	33, // 33: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
+	34, // 34: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
+	35, // 35: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
+	36, // 36: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
+	37, // 37: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
+	38, // 38: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
+	39, // 39: drainless.v1.OperatorService.ExchangeWaveNotices:input_type -> drainless.v1.ExchangeWaveNoticesRequest
+	40, // 40: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	41, // 41: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	42, // 42: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	43, // 43: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	44, // 44: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	45, // 45: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	46, // 46: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	47, // 47: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	48, // 48: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
+	49, // 49: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
+	50, // 50: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
+	51, // 51: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
+	52, // 52: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	53, // 53: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	54, // 54: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
+	55, // 55: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	56, // 56: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	55, // 57: drainless.v1.OperatorService.UpdateDisk:output_type -> drainless.v1.Disk
+	57, // 58: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	58, // 59: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	59, // 60: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
+	60, // 61: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	61, // 62: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
+	62, // 63: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
+	55, // 64: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
+	63, // 65: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	64, // 66: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	63, // 67: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	63, // 68: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
+	65, // 69: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	63, // 70: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	63, // 71: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	66, // 72: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	67, // 73: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	68, // 74: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	69, // 75: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	70, // 76: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	71, // 77: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	72, // 78: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	72, // 79: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	69, // 80: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	73, // 81: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
+	74, // 82: drainless.v1.OperatorService.ApproveHosts:output_type -> drainless.v1.ApproveHostsResponse
+	75, // 83: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	76, // 84: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	77, // 85: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	77, // 86: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	78, // 87: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	77, // 88: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	79, // 89: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	80, // 90: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	81, // 91: drainless.v1.OperatorService.ExchangeWaveNotices:output_type -> drainless.v1.ExchangeWaveNoticesResponse
+	82, // 92: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	83, // 93: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	84, // 94: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	84, // 95: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	63, // 96: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	85, // 97: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	86, // 98: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	86, // 99: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	86, // 100: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
+	86, // 101: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
+	86, // 102: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
+	86, // 103: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
+	52, // [52:104] is the sub-list for method output_type
+	0,  // [0:52] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

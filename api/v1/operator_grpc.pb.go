@@ -38,6 +38,7 @@ const (
 	OperatorService_ReconcileCluster_FullMethodName    = "/drainless.v1.OperatorService/ReconcileCluster"
 	OperatorService_CreateDisk_FullMethodName          = "/drainless.v1.OperatorService/CreateDisk"
 	OperatorService_ListDisks_FullMethodName           = "/drainless.v1.OperatorService/ListDisks"
+	OperatorService_UpdateDisk_FullMethodName          = "/drainless.v1.OperatorService/UpdateDisk"
 	OperatorService_DeleteDisk_FullMethodName          = "/drainless.v1.OperatorService/DeleteDisk"
 	OperatorService_GrantDisk_FullMethodName           = "/drainless.v1.OperatorService/GrantDisk"
 	OperatorService_RenewDiskGrant_FullMethodName      = "/drainless.v1.OperatorService/RenewDiskGrant"
@@ -98,6 +99,7 @@ type OperatorServiceClient interface {
 	ReconcileCluster(ctx context.Context, in *ReconcileClusterRequest, opts ...grpc.CallOption) (*Reconciliation, error)
 	CreateDisk(ctx context.Context, in *CreateDiskRequest, opts ...grpc.CallOption) (*Disk, error)
 	ListDisks(ctx context.Context, in *ListDisksRequest, opts ...grpc.CallOption) (*ListDisksResponse, error)
+	UpdateDisk(ctx context.Context, in *UpdateDiskRequest, opts ...grpc.CallOption) (*Disk, error)
 	DeleteDisk(ctx context.Context, in *DeleteDiskRequest, opts ...grpc.CallOption) (*DeleteDiskResponse, error)
 	// Gives the caller the next grant of a disk that is not in use, for an import or
 	// an export. Any later grant, such as that of a VM's start, fences it.
@@ -223,6 +225,16 @@ func (c *operatorServiceClient) ListDisks(ctx context.Context, in *ListDisksRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListDisksResponse)
 	err := c.cc.Invoke(ctx, OperatorService_ListDisks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) UpdateDisk(ctx context.Context, in *UpdateDiskRequest, opts ...grpc.CallOption) (*Disk, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Disk)
+	err := c.cc.Invoke(ctx, OperatorService_UpdateDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -701,6 +713,7 @@ type OperatorServiceServer interface {
 	ReconcileCluster(context.Context, *ReconcileClusterRequest) (*Reconciliation, error)
 	CreateDisk(context.Context, *CreateDiskRequest) (*Disk, error)
 	ListDisks(context.Context, *ListDisksRequest) (*ListDisksResponse, error)
+	UpdateDisk(context.Context, *UpdateDiskRequest) (*Disk, error)
 	DeleteDisk(context.Context, *DeleteDiskRequest) (*DeleteDiskResponse, error)
 	// Gives the caller the next grant of a disk that is not in use, for an import or
 	// an export. Any later grant, such as that of a VM's start, fences it.
@@ -796,6 +809,9 @@ func (UnimplementedOperatorServiceServer) CreateDisk(context.Context, *CreateDis
 }
 func (UnimplementedOperatorServiceServer) ListDisks(context.Context, *ListDisksRequest) (*ListDisksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListDisks not implemented")
+}
+func (UnimplementedOperatorServiceServer) UpdateDisk(context.Context, *UpdateDiskRequest) (*Disk, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateDisk not implemented")
 }
 func (UnimplementedOperatorServiceServer) DeleteDisk(context.Context, *DeleteDiskRequest) (*DeleteDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteDisk not implemented")
@@ -1042,6 +1058,24 @@ func _OperatorService_ListDisks_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).ListDisks(ctx, req.(*ListDisksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_UpdateDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).UpdateDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_UpdateDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).UpdateDisk(ctx, req.(*UpdateDiskRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1900,6 +1934,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListDisks",
 			Handler:    _OperatorService_ListDisks_Handler,
+		},
+		{
+			MethodName: "UpdateDisk",
+			Handler:    _OperatorService_UpdateDisk_Handler,
 		},
 		{
 			MethodName: "DeleteDisk",

@@ -596,7 +596,15 @@ type DiskSpec struct {
 	QueueCount uint32                 `protobuf:"varint,4,opt,name=queue_count,json=queueCount,proto3" json:"queue_count,omitempty"`
 	// Requests per queue. It need not be a power of two; the ring size is the
 	// next power of two.
-	QueueDepth    uint32 `protobuf:"varint,5,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
+	QueueDepth uint32 `protobuf:"varint,5,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
+	// The controller sets the remaining fields, and ignores them in a request.
+	// The size with which the disk was attached, if it has grown since. A stand-in guest uses only that much.
+	InitialSizeBytes uint64 `protobuf:"varint,20,opt,name=initial_size_bytes,json=initialSizeBytes,proto3" json:"initial_size_bytes,omitempty"`
+	// As in Disk.
+	MaxIops           uint64 `protobuf:"varint,21,opt,name=max_iops,json=maxIops,proto3" json:"max_iops,omitempty"`
+	MaxBytesPerSecond uint64 `protobuf:"varint,22,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
+	// Counts the changes of the size and the limits.
+	Revision      uint32 `protobuf:"varint,23,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +670,34 @@ func (x *DiskSpec) GetQueueCount() uint32 {
 func (x *DiskSpec) GetQueueDepth() uint32 {
 	if x != nil {
 		return x.QueueDepth
+	}
+	return 0
+}
+
+func (x *DiskSpec) GetInitialSizeBytes() uint64 {
+	if x != nil {
+		return x.InitialSizeBytes
+	}
+	return 0
+}
+
+func (x *DiskSpec) GetMaxIops() uint64 {
+	if x != nil {
+		return x.MaxIops
+	}
+	return 0
+}
+
+func (x *DiskSpec) GetMaxBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBytesPerSecond
+	}
+	return 0
+}
+
+func (x *DiskSpec) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -1587,7 +1623,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\aNicSpec\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1f\n" +
 	"\vmac_address\x18\x02 \x01(\tR\n" +
-	"macAddress\"\x8f\x01\n" +
+	"macAddress\"\xa5\x02\n" +
 	"\bDiskSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1596,7 +1632,11 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\vqueue_count\x18\x04 \x01(\rR\n" +
 	"queueCount\x12\x1f\n" +
 	"\vqueue_depth\x18\x05 \x01(\rR\n" +
-	"queueDepth\"\xb6\x03\n" +
+	"queueDepth\x12,\n" +
+	"\x12initial_size_bytes\x18\x14 \x01(\x04R\x10initialSizeBytes\x12\x19\n" +
+	"\bmax_iops\x18\x15 \x01(\x04R\amaxIops\x12/\n" +
+	"\x14max_bytes_per_second\x18\x16 \x01(\x04R\x11maxBytesPerSecond\x12\x1a\n" +
+	"\brevision\x18\x17 \x01(\rR\brevision\"\xb6\x03\n" +
 	"\vStandinSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x123\n" +
 	"\x16dirty_bytes_per_second\x18\x02 \x01(\x04R\x13dirtyBytesPerSecond\x12\x12\n" +

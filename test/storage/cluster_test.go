@@ -38,8 +38,8 @@ func TestMain(m *testing.M) {
 }
 
 type clusterOptions struct {
-	// A zero storeCount is 3, and a zero controllerCount is 1.
-	storeCount, controllerCount int
+	// A zero storeCount is 3, and a zero controllerCount or hostCount is 1.
+	storeCount, controllerCount, hostCount int
 	// capacitiesMiB has the size of a file system for each store node.
 	capacitiesMiB               []int
 	storeFlags, controllerFlags []string
@@ -66,7 +66,7 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 	}
 	c.Fixture = clustertest.StartFixture(t, cluster.Config{
 		Size: cluster.Size{
-			StoreCount: max(options.storeCount, len(options.capacitiesMiB), 3), ControllerCount: max(options.controllerCount, 1), HostCount: 1,
+			StoreCount: max(options.storeCount, len(options.capacitiesMiB), 3), ControllerCount: max(options.controllerCount, 1), HostCount: max(options.hostCount, 1),
 		},
 		EnableFaults: options.storageLatency > 0, Faults: fault.Settings{Storage: fault.StorageLatency{Latency: options.storageLatency}},
 		Directory: c.directory, HistoryDirectory: options.historyDirectory, InitialProgram: c.program,

@@ -35,6 +35,14 @@ func BindCommand(hostName string, command *nodepb.HostCommand, reply handoff.Rep
 				reply(&nodepb.CommandReply{Assignment: current.assignment})
 			}
 		}
+	case *nodepb.HostCommand_ConfigureDisks:
+		return body.ConfigureDisks.VmId, func(machine *handoff.Machine) {
+			if current, exists := machine.GetCopy().(*Instance); exists {
+				current.configureDisks(body.ConfigureDisks, func(err error) { reply(handoff.NewReply(err)) })
+			} else {
+				reply(handoff.NewReply(fmt.Errorf("%s has no copy of the VM", hostName)))
+			}
+		}
 	case *nodepb.HostCommand_UpdateSegments:
 		return body.UpdateSegments.VmId, func(machine *handoff.Machine) {
 			if current, exists := machine.GetCopy().(*Instance); exists {

@@ -260,6 +260,7 @@ func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, assignment *
 			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.LastGrantNumber, report.GrantNumber)
 		}
 		value := &record.Disk{Id: diskSpec.Id, Name: diskSpec.Name, SizeBytes: diskSpec.SizeBytes, CreateUnixNs: c.clock.Now().UnixNano()}
+		value.MaxIops, value.MaxBytesPerSecond = diskSpec.MaxIops, diskSpec.MaxBytesPerSecond
 		if err := c.storage.RestoreSegments(value, assignment.Disks[index].Segments); err != nil {
 			return nil, err
 		}

@@ -155,6 +155,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 	spec.GetQemu().SetDefaults()
 	for index, diskSpec := range spec.Disks {
 		diskSpec.Id, diskSpec.Name = 0, cmp.Or(diskSpec.Name, fmt.Sprintf("%s-%d", spec.Name, index))
+		diskSpec.InitialSizeBytes, diskSpec.MaxIops, diskSpec.MaxBytesPerSecond, diskSpec.Revision = 0, 0, 0, 0
 		diskSpec.QueueCount, diskSpec.QueueDepth = cmp.Or(diskSpec.QueueCount, defaultQueueCount), cmp.Or(diskSpec.QueueDepth, defaultQueueDepth)
 		if slices.ContainsFunc(spec.Disks[:index], func(other *apiv1.DiskSpec) bool { return other.Name == diskSpec.Name }) {
 			return nil, apicall.NewInvalidError("the VM names disk %q twice", diskSpec.Name)
@@ -176,7 +177,7 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 		if err = cmp.Or(err, d.ledger.EnsureImportComplete()); err != nil {
 			return nil, err
 		}
-		diskSpec.Id, diskSpec.SizeBytes = d.Id, d.SizeBytes
+		d.fillDiskSpec(diskSpec)
 	}
 	if err := c.config.ValidateSpec(spec); err != nil {
 		return nil, apicall.NewInvalidError("VM %q: %v", spec.Name, err)

@@ -71,6 +71,7 @@ func (c *Core) applyCopyAction(v *vm, h *host, action ownership.Action) {
 	switch report := h.reports[v.Spec.Id]; action {
 	case ownership.Keep:
 		c.requireSegmentUpdates(v, h)
+		requireDiskSettings(c, v, h)
 		v.grants.MarkImportsComplete()
 		if h == c.getOwner(v) && v.attempt == nil && report.OutgoingAttemptId != 0 {
 			c.handleUnexpectedAttempt(v, h, report)

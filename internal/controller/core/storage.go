@@ -35,6 +35,7 @@ func (c *Core) loadStores(records []record.Record) {
 		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds, MinRebalanceBytes: c.config.MinRebalanceBytes,
 		MaxCellHostCount: c.config.MaxCellHostCount,
 	}, record.Select[*record.Store](records))
+	resumeGrowth(c, records)
 	c.storeService = segments.NewService(c.storage, c.requests, func(s *segments.Store) { c.Machines.ApproveStore(s) })
 }
 
@@ -82,6 +83,7 @@ func (e storageEnvironment) Send(session uint64, storeCommand *nodepb.StoreComma
 }
 
 func (e storageEnvironment) NotifyDisk(diskID uint64, hasNewConfiguration bool) {
+	noteDiskChange(e.c, e.c.disks[diskID], hasNewConfiguration)
 	if v := e.c.disks[diskID].vm; v != nil && (hasNewConfiguration || v.Start != nil) {
 		e.c.vmQueue.Push(v)
 	}

@@ -5,6 +5,7 @@ import "drainless/internal/rpc/vdisk"
 // SegmentKey has the whole value of a Segment for which IsSettled is true.
 type SegmentKey struct {
 	version, seedSlots, recoveryGrantNumber uint32
+	grownBytes                              uint64
 	members                                 [vdisk.ReplicaCount]vdisk.Member
 }
 
@@ -17,7 +18,7 @@ func (s *Segment) IsSettled() bool {
 
 // BuildKey requires IsSettled.
 func (s *Segment) BuildKey() SegmentKey {
-	key := SegmentKey{version: s.Version, seedSlots: s.SeedSlots, recoveryGrantNumber: s.RecoveryGrantNumber}
+	key := SegmentKey{version: s.Version, seedSlots: s.SeedSlots, recoveryGrantNumber: s.RecoveryGrantNumber, grownBytes: s.GrownBytes}
 	for slot, member := range s.Members {
 		key.members[slot] = member.Convert()
 	}

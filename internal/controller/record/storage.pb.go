@@ -32,7 +32,13 @@ type Disk struct {
 	// As in vdisk.SegmentConfig, a disk has one of these two.
 	SegmentBytes uint64 `protobuf:"varint,4,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
 	StripeBytes  uint64 `protobuf:"varint,44,opt,name=stripe_bytes,json=stripeBytes,proto3" json:"stripe_bytes,omitempty"`
-	CreateUnixNs int64  `protobuf:"varint,5,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	// Once a growth was requested: the size at the creation, from which the layout follows, and the size that size_bytes is to reach.
+	LayoutBytes    uint64 `protobuf:"varint,170,opt,name=layout_bytes,json=layoutBytes,proto3" json:"layout_bytes,omitempty"`
+	RequestedBytes uint64 `protobuf:"varint,171,opt,name=requested_bytes,json=requestedBytes,proto3" json:"requested_bytes,omitempty"`
+	// As in drainless.v1.Disk.
+	MaxIops           uint64 `protobuf:"varint,172,opt,name=max_iops,json=maxIops,proto3" json:"max_iops,omitempty"`
+	MaxBytesPerSecond uint64 `protobuf:"varint,173,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
+	CreateUnixNs      int64  `protobuf:"varint,5,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
 	// The highest grant under the VMs that have detached it.
 	LastGrantNumber uint32 `protobuf:"varint,6,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
 	// One entry for each boot of a host, in descending order of last_number.
@@ -125,6 +131,34 @@ func (x *Disk) GetSegmentBytes() uint64 {
 func (x *Disk) GetStripeBytes() uint64 {
 	if x != nil {
 		return x.StripeBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetLayoutBytes() uint64 {
+	if x != nil {
+		return x.LayoutBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetRequestedBytes() uint64 {
+	if x != nil {
+		return x.RequestedBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetMaxIops() uint64 {
+	if x != nil {
+		return x.MaxIops
+	}
+	return 0
+}
+
+func (x *Disk) GetMaxBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBytesPerSecond
 	}
 	return 0
 }
@@ -256,8 +290,10 @@ type Segment struct {
 	// The voters that were replaced since all members last voted, also by another incarnation
 	// of the same store, unless an operator has given up their data.
 	ReplacedVoters []*Member `protobuf:"bytes,12,rep,name=replaced_voters,json=replacedVoters,proto3" json:"replaced_voters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in vdisk.SegmentConfig.
+	GrownBytes    uint64 `protobuf:"varint,170,opt,name=grown_bytes,json=grownBytes,proto3" json:"grown_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -372,6 +408,13 @@ func (x *Segment) GetReplacedVoters() []*Member {
 		return x.ReplacedVoters
 	}
 	return nil
+}
+
+func (x *Segment) GetGrownBytes() uint64 {
+	if x != nil {
+		return x.GrownBytes
+	}
+	return 0
 }
 
 type Member struct {
@@ -732,14 +775,18 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xd7\x06\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xf3\a\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12#\n" +
 	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12!\n" +
-	"\fstripe_bytes\x18, \x01(\x04R\vstripeBytes\x12$\n" +
+	"\fstripe_bytes\x18, \x01(\x04R\vstripeBytes\x12\"\n" +
+	"\flayout_bytes\x18\xaa\x01 \x01(\x04R\vlayoutBytes\x12(\n" +
+	"\x0frequested_bytes\x18\xab\x01 \x01(\x04R\x0erequestedBytes\x12\x1a\n" +
+	"\bmax_iops\x18\xac\x01 \x01(\x04R\amaxIops\x120\n" +
+	"\x14max_bytes_per_second\x18\xad\x01 \x01(\x04R\x11maxBytesPerSecond\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x05 \x01(\x03R\fcreateUnixNs\x12*\n" +
 	"\x11last_grant_number\x18\x06 \x01(\rR\x0flastGrantNumber\x12<\n" +
 	"\fended_grants\x18F \x03(\v2\x19.drainless.v1.EndedGrantsR\vendedGrants\x128\n" +
@@ -758,7 +805,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x15recorded_grant_number\x18( \x01(\rH\x00R\x13recordedGrantNumber\x88\x01\x01\x12$\n" +
 	"\x0ehas_all_grants\x18+ \x01(\bR\fhasAllGrants\x12.\n" +
 	"\x13may_lack_recoveries\x18* \x01(\bR\x11mayLackRecoveriesB\x18\n" +
-	"\x16_recorded_grant_numberJ\x04\b)\x10*\"\xaa\x04\n" +
+	"\x16_recorded_grant_numberJ\x04\b)\x10*\"\xcc\x04\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
@@ -773,7 +820,9 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x15recovery_grant_number\x18\n" +
 	" \x01(\rR\x13recoveryGrantNumber\x12&\n" +
 	"\x0fis_adopted_move\x18\v \x01(\bR\risAdoptedMove\x12D\n" +
-	"\x0freplaced_voters\x18\f \x03(\v2\x1b.drainless.record.v1.MemberR\x0ereplacedVoters\"\x81\x01\n" +
+	"\x0freplaced_voters\x18\f \x03(\v2\x1b.drainless.record.v1.MemberR\x0ereplacedVoters\x12 \n" +
+	"\vgrown_bytes\x18\xaa\x01 \x01(\x04R\n" +
+	"grownBytes\"\x81\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +

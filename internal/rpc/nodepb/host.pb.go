@@ -1128,6 +1128,7 @@ type HostCommand struct {
 	//	*HostCommand_Describe
 	//	*HostCommand_CheckHealth
 	//	*HostCommand_CheckBoot
+	//	*HostCommand_ConfigureDisks
 	//	*HostCommand_WatchQemuSupport
 	//	*HostCommand_SetNetworkPeers
 	//	*HostCommand_SetReleaseMark
@@ -1294,6 +1295,15 @@ func (x *HostCommand) GetCheckBoot() *CheckBoot {
 	return nil
 }
 
+func (x *HostCommand) GetConfigureDisks() *ConfigureDisks {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_ConfigureDisks); ok {
+			return x.ConfigureDisks
+		}
+	}
+	return nil
+}
+
 func (x *HostCommand) GetWatchQemuSupport() *WatchQemuSupport {
 	if x != nil {
 		if x, ok := x.Body.(*HostCommand_WatchQemuSupport); ok {
@@ -1396,6 +1406,10 @@ type HostCommand_CheckBoot struct {
 	CheckBoot *CheckBoot `protobuf:"bytes,13,opt,name=check_boot,json=checkBoot,proto3,oneof"`
 }
 
+type HostCommand_ConfigureDisks struct {
+	ConfigureDisks *ConfigureDisks `protobuf:"bytes,170,opt,name=configure_disks,json=configureDisks,proto3,oneof"`
+}
+
 type HostCommand_WatchQemuSupport struct {
 	// Only for a host whose Hello has can_report_qemu_support.
 	WatchQemuSupport *WatchQemuSupport `protobuf:"bytes,110,opt,name=watch_qemu_support,json=watchQemuSupport,proto3,oneof"`
@@ -1438,6 +1452,8 @@ func (*HostCommand_Describe) isHostCommand_Body() {}
 func (*HostCommand_CheckHealth) isHostCommand_Body() {}
 
 func (*HostCommand_CheckBoot) isHostCommand_Body() {}
+
+func (*HostCommand_ConfigureDisks) isHostCommand_Body() {}
 
 func (*HostCommand_WatchQemuSupport) isHostCommand_Body() {}
 
@@ -2791,6 +2807,112 @@ func (x *DomainAnswer) GetReason() string {
 	return ""
 }
 
+// ConfigureDisks gives disks of a VM's copy their sizes and limits. The reply comes once they apply.
+type ConfigureDisks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Disks         []*DiskSettings        `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureDisks) Reset() {
+	*x = ConfigureDisks{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureDisks) ProtoMessage() {}
+
+func (x *ConfigureDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureDisks.ProtoReflect.Descriptor instead.
+func (*ConfigureDisks) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ConfigureDisks) GetVmId() uint64 {
+	if x != nil {
+		return x.VmId
+	}
+	return 0
+}
+
+func (x *ConfigureDisks) GetDisks() []*DiskSettings {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+type DiskSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *v1.DiskSpec           `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// As in UpdateSegments. They cover the size of spec.
+	Segments      [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskSettings) Reset() {
+	*x = DiskSettings{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskSettings) ProtoMessage() {}
+
+func (x *DiskSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskSettings.ProtoReflect.Descriptor instead.
+func (*DiskSettings) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *DiskSettings) GetSpec() *v1.DiskSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *DiskSettings) GetSegments() [][]byte {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
 var File_internal_rpc_nodepb_host_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
@@ -2885,7 +3007,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
 	"diskImpact\x12!\n" +
-	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\x88\t\n" +
+	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\xd2\t\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -2902,7 +3024,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\bdescribe\x18\v \x01(\v2\x1a.drainless.v1.DescribeCopyH\x00R\bdescribe\x12>\n" +
 	"\fcheck_health\x18\f \x01(\v2\x19.drainless.v1.CheckHealthH\x00R\vcheckHealth\x128\n" +
 	"\n" +
-	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12N\n" +
+	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12H\n" +
+	"\x0fconfigure_disks\x18\xaa\x01 \x01(\v2\x1c.drainless.v1.ConfigureDisksH\x00R\x0econfigureDisks\x12N\n" +
 	"\x12watch_qemu_support\x18n \x01(\v2\x1e.drainless.v1.WatchQemuSupportH\x00R\x10watchQemuSupport\x12H\n" +
 	"\x11set_network_peers\x18P \x01(\v2\x1a.drainless.v1.NetworkPeersH\x00R\x0fsetNetworkPeers\x12E\n" +
 	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12B\n" +
@@ -3021,7 +3144,13 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"isAccepted\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason*\xa1\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"W\n" +
+	"\x0eConfigureDisks\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x120\n" +
+	"\x05disks\x18\x02 \x03(\v2\x1a.drainless.v1.DiskSettingsR\x05disks\"V\n" +
+	"\fDiskSettings\x12*\n" +
+	"\x04spec\x18\x01 \x01(\v2\x16.drainless.v1.DiskSpecR\x04spec\x12\x1a\n" +
+	"\bsegments\x18\x02 \x03(\fR\bsegments*\xa1\x01\n" +
 	"\tCopyState\x12\x1a\n" +
 	"\x16COPY_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13COPY_STATE_STARTING\x10\x01\x12\x16\n" +
@@ -3045,7 +3174,7 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),             // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),        // 1: drainless.v1.HostMessage
@@ -3078,48 +3207,51 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(*LibvirtReport)(nil),      // 28: drainless.v1.LibvirtReport
 	(*DomainRequest)(nil),      // 29: drainless.v1.DomainRequest
 	(*DomainAnswer)(nil),       // 30: drainless.v1.DomainAnswer
-	nil,                        // 31: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),   // 32: drainless.v1.AttemptResult
-	(*v1.QemuSupport)(nil),     // 33: drainless.v1.QemuSupport
-	(*v1.NetworkStatus)(nil),   // 34: drainless.v1.NetworkStatus
-	(*Origin)(nil),             // 35: drainless.v1.Origin
-	(v1.HandoffPhase)(0),       // 36: drainless.v1.HandoffPhase
-	(*v1.PrecopyProgress)(nil), // 37: drainless.v1.PrecopyProgress
-	(v1.GuestState)(0),         // 38: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),      // 39: drainless.v1.DiskImpact
-	(*LogPosition)(nil),        // 40: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),          // 41: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil),  // 42: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),        // 43: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),     // 44: drainless.v1.GuestStatus
+	(*ConfigureDisks)(nil),     // 31: drainless.v1.ConfigureDisks
+	(*DiskSettings)(nil),       // 32: drainless.v1.DiskSettings
+	nil,                        // 33: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),   // 34: drainless.v1.AttemptResult
+	(*v1.QemuSupport)(nil),     // 35: drainless.v1.QemuSupport
+	(*v1.NetworkStatus)(nil),   // 36: drainless.v1.NetworkStatus
+	(*Origin)(nil),             // 37: drainless.v1.Origin
+	(v1.HandoffPhase)(0),       // 38: drainless.v1.HandoffPhase
+	(*v1.PrecopyProgress)(nil), // 39: drainless.v1.PrecopyProgress
+	(v1.GuestState)(0),         // 40: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),      // 41: drainless.v1.DiskImpact
+	(*LogPosition)(nil),        // 42: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),          // 43: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil),  // 44: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),        // 45: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),     // 46: drainless.v1.GuestStatus
+	(*v1.DiskSpec)(nil),        // 47: drainless.v1.DiskSpec
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
 	8,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
 	9,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	32, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	34, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
 	26, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	33, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
+	35, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
 	5,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
 	3,  // 7: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
 	28, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
 	29, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
-	31, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	33, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
-	34, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	33, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	35, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
+	36, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
 	9,  // 13: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	32, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	35, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	34, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	37, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
 	4,  // 16: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
 	3,  // 17: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
 	28, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
-	34, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	36, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
 	7,  // 20: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
 	0,  // 21: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	36, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	37, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
-	38, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	39, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	38, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	39, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
+	40, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	41, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
 	15, // 26: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
 	17, // 27: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
 	18, // 28: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
@@ -3132,29 +3264,32 @@ var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	25, // 35: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
 	11, // 36: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
 	12, // 37: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	27, // 38: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
-	6,  // 39: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
-	3,  // 40: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	30, // 41: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
-	40, // 42: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	41, // 43: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	34, // 44: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	41, // 45: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	14, // 46: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	16, // 47: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	13, // 48: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	13, // 49: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	42, // 50: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	43, // 51: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	44, // 52: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	13, // 53: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	1,  // 54: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 55: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	55, // [55:56] is the sub-list for method output_type
-	54, // [54:55] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	31, // 38: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
+	27, // 39: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	6,  // 40: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
+	3,  // 41: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	30, // 42: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
+	42, // 43: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	43, // 44: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	36, // 45: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	43, // 46: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	14, // 47: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	16, // 48: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	13, // 49: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	13, // 50: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	44, // 51: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	45, // 52: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	46, // 53: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	13, // 54: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	32, // 55: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
+	47, // 56: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
+	1,  // 57: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 58: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	58, // [58:59] is the sub-list for method output_type
+	57, // [57:58] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -3188,6 +3323,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_Describe)(nil),
 		(*HostCommand_CheckHealth)(nil),
 		(*HostCommand_CheckBoot)(nil),
+		(*HostCommand_ConfigureDisks)(nil),
 		(*HostCommand_WatchQemuSupport)(nil),
 		(*HostCommand_SetNetworkPeers)(nil),
 		(*HostCommand_SetReleaseMark)(nil),
@@ -3199,7 +3335,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,8 @@ type Member struct {
 type SegmentConfig struct {
 	Disk      ID     `json:"disk"`
 	DiskBytes uint64 `json:"disk_bytes"`
+	// GrownBytes is the size of a disk that has grown. DiskBytes stays that of its creation.
+	GrownBytes uint64 `json:"grown_bytes,omitzero"`
 	// A contiguous disk has SegmentBytes, and a striped one StripeBytes and SegmentCount. See Layout.
 	SegmentBytes uint64 `json:"segment_bytes"`
 	StripeBytes  uint64 `json:"stripe_bytes,omitzero"`

@@ -12,7 +12,7 @@ const StripeBytes = MaxDataBlocks * BlockBytes
 const maxSegmentBytes = 1 << 50
 
 // Layout maps the blocks of a disk to its segments: unit i belongs to segment i modulo SegmentCount.
-// A contiguous disk has one unit per segment. A striped one keeps its mapping if DiskBytes grows.
+// A contiguous disk has one unit per segment until it grows. The mapping does not depend on DiskBytes.
 type Layout struct {
 	DiskBytes, UnitBytes uint64
 	SegmentCount         int
@@ -27,10 +27,20 @@ type SegmentRange struct {
 
 func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
 
-// GetLayout requires that ValidateLayout succeeds.
+// GetGrownLayout is GetLayout with the current size of the disk.
+func (c *SegmentConfig) GetGrownLayout() Layout {
+	layout := c.GetLayout()
+	layout.DiskBytes = max(c.DiskBytes, c.GrownBytes)
+	return layout
+}
+
+// GetLayout returns the layout at the disk's creation, which is the same in all of its configurations. It requires that ValidateLayout succeeds.
 func (c *SegmentConfig) GetLayout() Layout {
 	if c.StripeBytes != 0 {
 		return Layout{c.DiskBytes, c.StripeBytes, int(c.SegmentCount)}
+	}
+	if c.DiskBytes <= c.SegmentBytes {
+		return Layout{c.DiskBytes, maxSegmentBytes, 1}
 	}
 	return Layout{c.DiskBytes, c.SegmentBytes, int(divideRoundingUp(c.DiskBytes, c.SegmentBytes))}
 }
@@ -50,6 +60,8 @@ func (c *SegmentConfig) ValidateLayout() error {
 		return fmt.Errorf("disk_bytes %d does not fill between 1 and %d segments", c.DiskBytes, MaxSegmentCount)
 	case c.StripeBytes != 0 && (c.DiskBytes <= (segmentCount-1)*c.StripeBytes || c.DiskBytes > maxSegmentBytes):
 		return fmt.Errorf("disk_bytes %d does not reach each of %d segments, or exceeds %d", c.DiskBytes, segmentCount, uint64(maxSegmentBytes))
+	case c.GrownBytes != 0 && (c.GrownBytes <= c.DiskBytes || c.GrownBytes > maxSegmentBytes):
+		return fmt.Errorf("grown_bytes %d is not between disk_bytes %d and %d", c.GrownBytes, c.DiskBytes, uint64(maxSegmentBytes))
 	case int64(c.Index) >= int64(c.GetLayout().SegmentCount):
 		return fmt.Errorf("index %d is beyond disk_bytes %d", c.Index, c.DiskBytes)
 	}

@@ -47,7 +47,7 @@ func (Grant) getFormatVersion() byte { return minTokenFormatVersion }
 // refuse the configurations that it would misread.
 func (c SegmentConfig) getFormatVersion() byte {
 	switch {
-	case c.StripeBytes != 0:
+	case c.StripeBytes != 0 || c.GrownBytes != 0:
 		return TokenFormatVersion
 	case c.IsJoint() || c.RecoveryGrant != 0:
 		return jointTokenFormatVersion

@@ -44,7 +44,7 @@ func (a *Attachment) checkRequest(request *vdisk.Request) error {
 		return fmt.Errorf("storage request has the unknown operation %d", request.Operation)
 	}
 	blocks := wire.Range{FirstBlock: request.FirstBlock, BlockCount: uint64(request.BlockCount)}
-	if request.BlockCount > maxBlocks || !blocks.IsWithin(a.layout.GetDiskBlocks()) {
+	if request.BlockCount > maxBlocks || !a.hasBlocks(blocks) {
 		return fmt.Errorf("storage request has %d blocks from block %d, expected 1 to %d blocks below block %d",
 			request.BlockCount, request.FirstBlock, maxBlocks, a.layout.GetDiskBlocks())
 	}

@@ -27,5 +27,5 @@ func VerifyConfig(verify vdisk.Verifier, token []byte) (vdisk.SegmentConfig, err
 
 // GetSegmentBlocks returns the number of blocks of the segment.
 func GetSegmentBlocks(config *vdisk.SegmentConfig) uint64 {
-	return config.GetLayout().GetSegmentBlocks(int(config.Index))
+	return config.GetGrownLayout().GetSegmentBlocks(int(config.Index))
 }

@@ -148,8 +148,8 @@ func (l *link) serveConnection() error {
 	if err != nil {
 		return err
 	}
-	if sizeBytes := configSpace.CapacitySectors * virtioblk.SectorBytes; sizeBytes != l.disk.spec.GetBlockCount()*spec.BlockBytes {
-		return fmt.Errorf("the device has %d bytes, expected %d", sizeBytes, l.disk.spec.SizeBytes)
+	if sizeBytes := configSpace.CapacitySectors * virtioblk.SectorBytes; sizeBytes < l.disk.spec.GetBlockCount()*spec.BlockBytes {
+		return fmt.Errorf("the device has %d bytes, expected at least %d", sizeBytes, l.disk.spec.SizeBytes)
 	}
 	l.updateState(func() { l.isConnected, l.err = true, nil })
 	for {

@@ -31,8 +31,8 @@ const (
 	maxSegmentBytes = 32 << 10
 )
 
-// Config describes a disk. SizeBytes, Serial, QueueCount and QueueSize must be
-// equal on every host of a VM.
+// Config describes a disk. Serial, QueueCount and QueueSize must be equal
+// on every host of a VM, and SizeBytes must not decrease.
 type Config struct {
 	// SizeBytes is a positive multiple of vdisk.BlockBytes.
 	SizeBytes uint64
@@ -96,7 +96,7 @@ func (d *Device) GetFeatures() uint64 { return Features | d.config.ExtraFeatures
 // GetConfigSpace returns the virtio configuration space.
 func (d *Device) GetConfigSpace() virtioblk.ConfigSpace {
 	return virtioblk.ConfigSpace{
-		CapacitySectors: d.config.SizeBytes / virtioblk.SectorBytes,
+		CapacitySectors: d.getSizeBytes() / virtioblk.SectorBytes,
 		MaxSegmentBytes: maxSegmentBytes,
 		// Without indirect descriptors, the header and the status take one entry each.
 		MaxSegmentCount:         uint32(max(1, min(maxSegmentCount, d.config.QueueSize-2))),

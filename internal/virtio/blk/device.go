@@ -46,6 +46,10 @@ type Device struct {
 	replayWaiters []func()
 	// isIntakeBlocked keeps new requests in their rings.
 	isIntakeBlocked bool
+	limiter         rateLimiter
+	// onGrowth may be nil.
+	hasGrown bool
+	onGrowth func()
 	// callbacks run when mutex is released.
 	callbacks []func()
 }

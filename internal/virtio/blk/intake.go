@@ -114,7 +114,7 @@ func (r *run) admitReplays() {
 }
 
 func (r *run) canTakeRequest() bool {
-	return !r.device.isIntakeBlocked && r.pendingCount < maxPendingCount && r.segmentCount < maxPendingSegmentCount
+	return !r.device.isIntakeBlocked && !r.device.limiter.isExhausted && r.pendingCount < maxPendingCount && r.segmentCount < maxPendingSegmentCount
 }
 
 func (r *run) canTakeBacklog() bool { return len(r.backlog) > 0 && r.canTakeRequest() }
@@ -160,6 +160,7 @@ func (r *run) takeRequests(q *queue, maxCount int) {
 		q.ring.ConsumeHead()
 		r.nextCounter++
 		r.pendingCount++
+		r.device.chargeRateLimit(req)
 		r.admitRequest(req)
 		req.nameRequest(r.nextCounter - 1)
 	}

@@ -41,6 +41,8 @@ type Backend struct {
 	socket atomic.Pointer[net.UnixConn]
 	// serving is held for the duration of Serve.
 	serving sync.Mutex
+	// requests belongs to the current connection.
+	requests requestChannel
 	// inherited is the argument of Inherit until Serve has restored it.
 	inherited *InheritedConnection
 
@@ -56,6 +58,8 @@ func NewBackend(device *blk.Device, logger *slog.Logger) *Backend {
 		logger = slog.Default()
 	}
 	b := &Backend{device: device, logger: logger, logLimiter: rate.NewLimiter(rate.Every(logInterval), logBurstCount)}
+	b.requests.fd = noFD
+	device.SetGrowthHandler(b.requests.sendConfigChange)
 	b.closing, b.cancel = context.WithCancel(context.Background())
 	return b
 }

@@ -20,7 +20,7 @@ import (
 const (
 	backendFeatures = featureLogAll | featureProtocolFeatures
 	// No stop drains. The last two bits say so to a front end that can ask.
-	offeredProtocolFeatures = requiredProtocolFeatures | protocolVringBaseInflight | protocolSkipDrain
+	offeredProtocolFeatures = requiredProtocolFeatures | protocolBackendRequests | protocolVringBaseInflight | protocolSkipDrain
 	inflightRegionBytes     = guestmem.PageBytes
 )
 
@@ -97,6 +97,7 @@ func (c *connection) releaseResources() {
 	c.device.SetRingInROM(false)
 	c.device.SetHandshake(false)
 	c.kicks.close()
+	c.requests.setFD(noFD)
 	closeFDs(c.calls.fds...)
 	closeFDs(c.inflightRegion)
 	c.unmapUnused(c.memory, c.dirtyLog)
@@ -180,6 +181,8 @@ func (c *connection) handleRequest(request, reply *message) error {
 		// source is ignored, because the handoff imports the same requests.
 		c.hasExactBases = c.hasExactBases || !c.device.IsLogShared()
 		c.device.SetLogShared()
+	case setBackendRequestFD:
+		c.requests.setFD(takeFD(request))
 	case setOwner:
 		c.hasOwner = true
 	case setLogFD, setConfig:

@@ -20,6 +20,7 @@ const (
 	protocolMultiqueue        uint64 = 1 << 0
 	protocolLogSharedMemory   uint64 = 1 << 1
 	protocolReplyAck          uint64 = 1 << 3
+	protocolBackendRequests   uint64 = 1 << 5
 	protocolConfig            uint64 = 1 << 9
 	protocolInflight          uint64 = 1 << 12
 	protocolMemorySlots       uint64 = 1 << 15
@@ -50,6 +51,7 @@ const (
 	setProtocolFeatures   requestCode = 16
 	getQueueCount         requestCode = 17
 	setVringEnable        requestCode = 18
+	setBackendRequestFD   requestCode = 21
 	getConfig             requestCode = 24
 	setConfig             requestCode = 25
 	getInflightFD         requestCode = 31
@@ -87,6 +89,7 @@ var requestTypes = map[requestCode]requestType{
 	setProtocolFeatures:   {"SET_PROTOCOL_FEATURES", 8, false},
 	getQueueCount:         {"GET_QUEUE_NUM", 0, true},
 	setVringEnable:        {"SET_VRING_ENABLE", 8, false},
+	setBackendRequestFD:   {"SET_BACKEND_REQ_FD", 0, false},
 	getConfig:             {"GET_CONFIG", configHeaderBytes, true},
 	setConfig:             {"SET_CONFIG", configHeaderBytes, false},
 	getInflightFD:         {"GET_INFLIGHT_FD", 20, true},
@@ -149,7 +152,7 @@ func (m *message) countFDs() int {
 		return 0
 	}
 	switch m.code {
-	case setLogBase, setLogFD, setInflightFD, addMemoryRegion:
+	case setLogBase, setLogFD, setBackendRequestFD, setInflightFD, addMemoryRegion:
 		return 1
 	case setMemoryTable:
 		return int(m.getUint32(0))

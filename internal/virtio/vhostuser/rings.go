@@ -301,6 +301,7 @@ func (c *connection) startDevice() error {
 		return err
 	}
 	c.isRunning, c.hasExactBases = true, false
+	c.repeatConfigChange()
 	for _, queue := range queues {
 		c.rings[queue.Index].runningLayout, c.rings[queue.Index].isRunning = queue.Layout, true
 	}

@@ -15,7 +15,7 @@ import (
 // a list of descriptors. Each field that ends in FD is an index into that list, or noFD.
 // Its JSON encoding is part of the protocol that replaces an agent.
 type ConnectionState struct {
-	SocketFD int
+	SocketFD, RequestFD int
 	// Unread is the received part of the next message.
 	Unread                                            []byte
 	Features, ProtocolFeatures                        uint64
@@ -62,6 +62,7 @@ func (p *Pause) Export() (state *ConnectionState, fds []int) {
 		return nil, nil // Close has ended the connection.
 	}
 	c.suspendDevice()
+	state.RequestFD = addFD(c.requests.fd)
 	if c.memory != nil {
 		regions, regionFDs := c.memory.ListFiles()
 		for index, region := range regions {
@@ -141,6 +142,7 @@ func (c *connection) restoreState(inherited *InheritedConnection) (err error) {
 	c.features, c.protocolFeatures = state.Features, state.ProtocolFeatures
 	c.hasNegotiated, c.hasOwner, c.hasExactBases = state.HasNegotiated, state.HasOwner, state.HasExactBases
 	c.device.SetHandshake(c.hasNegotiated)
+	c.requests.setFD(inherited.takeFD(state.RequestFD))
 	if len(state.Regions) > 0 {
 		regions, fds := make([]guestmem.Region, len(state.Regions)), make([]int, len(state.Regions))
 		for index, region := range state.Regions {

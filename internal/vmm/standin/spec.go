@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"cmp"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -60,7 +61,7 @@ func convertSpec(vmSpec *apiv1.VmSpec) spec.Machine {
 	}
 	for _, disk := range vmSpec.GetDisks() {
 		machine.Disks = append(machine.Disks, spec.Disk{
-			ID: disk.GetId(), SizeBytes: disk.GetSizeBytes(), QueueCount: disk.GetQueueCount(), QueueDepth: disk.GetQueueDepth(),
+			ID: disk.GetId(), SizeBytes: cmp.Or(disk.GetInitialSizeBytes(), disk.GetSizeBytes()), QueueCount: disk.GetQueueCount(), QueueDepth: disk.GetQueueDepth(),
 		})
 	}
 	return machine

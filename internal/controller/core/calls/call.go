@@ -26,6 +26,7 @@ const (
 	UpdateSegments
 	ControlGuest
 	Describe
+	ConfigureDisks
 )
 
 // Key identifies a command. A command with other arguments has another key.
@@ -83,6 +84,14 @@ func (s *Set) Ensure(key Key) *Call {
 	}
 	s.calls[index].isRequired = true
 	return s.calls[index]
+}
+
+// Find returns the call with key that the last reconciliation has kept, or nil.
+func (s *Set) Find(key Key) *Call {
+	if index := slices.IndexFunc(s.calls, func(k *Call) bool { return k.Key == key }); index >= 0 {
+		return s.calls[index]
+	}
+	return nil
 }
 
 // ScanRequired yields the calls that the current reconciliation has asked for.

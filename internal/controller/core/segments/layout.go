@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"cmp"
 	"math/bits"
 
 	"drainless/internal/controller/core/cells"
@@ -65,17 +66,18 @@ func (m *Manager) chooseLayout(value *record.Disk, key cells.Key) int {
 
 // getSegmentBytes returns the size that placement assumes for each of the segmentCount segments of value.
 func getSegmentBytes(value *record.Disk, segmentCount int) int64 {
-	if value.StripeBytes == 0 {
-		return int64(value.SegmentBytes)
+	unitBytes := cmp.Or(value.StripeBytes, value.SegmentBytes)
+	if value.StripeBytes == 0 && value.LayoutBytes == 0 {
+		return int64(unitBytes)
 	}
-	return int64(divideRoundingUp(value.SizeBytes, value.StripeBytes*uint64(segmentCount)) * value.StripeBytes)
+	return int64(divideRoundingUp(value.SizeBytes, unitBytes*uint64(segmentCount)) * unitBytes)
 }
 
 func (d *Disk) getSegmentBytes() int64 { return getSegmentBytes(d.Disk, len(d.Segments)) }
 
 // newConfig returns the fields of a token that all segments of the disk share.
 func newConfig(value *record.Disk) vdisk.SegmentConfig {
-	config := vdisk.SegmentConfig{Disk: vdisk.ID(value.Id), DiskBytes: value.SizeBytes, SegmentBytes: value.SegmentBytes, StripeBytes: value.StripeBytes}
+	config := vdisk.SegmentConfig{Disk: vdisk.ID(value.Id), DiskBytes: cmp.Or(value.LayoutBytes, value.SizeBytes), SegmentBytes: value.SegmentBytes, StripeBytes: value.StripeBytes}
 	if value.StripeBytes != 0 {
 		config.SegmentCount = uint32(len(value.Segments))
 	}

@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ func (m *Manager) advanceMembership(g *group) {
 
 // newSuccessor returns the next version with the same voters and no learner.
 func (g *group) newSuccessor() *record.Segment {
-	return &record.Segment{Version: g.Version + 1, Members: slices.Clone(g.Members)}
+	return &record.Segment{Version: g.Version + 1, Members: slices.Clone(g.Members), GrownBytes: g.GrownBytes}
 }
 
 // newIdenticalSuccessor returns the next version with the same voters and learner.
@@ -61,7 +62,7 @@ func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 		// An earlier election may have chosen a successor. Left unfinished, it would replace the next urgent one, and block surveys.
 		return g.newIdenticalSuccessor()
 	}
-	return g.chooseAddressChange()
+	return cmp.Or(g.chooseAddressChange(), g.chooseGrowth())
 }
 
 // chooseEndOfMove returns the promotion or the abandonment of the learner, or nil.
@@ -194,7 +195,7 @@ func (g *group) chooseAddressChange() *record.Segment {
 // isValidSuccessor reports whether chooseSuccessor can have returned next, in any term.
 func (g *group) isValidSuccessor(next *record.Segment) bool {
 	if next.Version != g.Version+1 || len(next.Members) != vdisk.ReplicaCount || next.LearnerSlot >= vdisk.ReplicaCount ||
-		next.RecoveryGrantNumber != 0 || next.SeedSlots != 0 || next.IsRetiredSource {
+		next.RecoveryGrantNumber != 0 || next.SeedSlots != 0 || next.IsRetiredSource || next.GrownBytes < g.GrownBytes {
 		return false
 	}
 	for slot, member := range next.Members {

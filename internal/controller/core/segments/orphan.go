@@ -131,7 +131,7 @@ func (survey *Survey) RestoreSegments(value *record.Disk) error {
 		return fmt.Errorf("no connected store node has a replica of disk %s", vdisk.ID(survey.diskID))
 	}
 	example := survey.replicas[slices.Min(slices.Collect(maps.Keys(survey.replicas)))][0].config
-	value.SizeBytes, value.SegmentBytes, value.StripeBytes = example.DiskBytes, example.SegmentBytes, example.StripeBytes
+	value.SegmentBytes, value.StripeBytes = example.SegmentBytes, example.StripeBytes
 	for index := range uint32(example.GetLayout().SegmentCount) {
 		latest := &vdisk.SegmentConfig{}
 		for slot, member := range example.Members {
@@ -144,5 +144,6 @@ func (survey *Survey) RestoreSegments(value *record.Disk) error {
 		}
 		value.Segments = append(value.Segments, convertToRecord(latest))
 	}
+	value.SizeBytes, value.LayoutBytes, value.RequestedBytes = computeSizes(value, example.DiskBytes)
 	return nil
 }

@@ -32,7 +32,11 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 	plan := &Recovery{View: &apiv1.RecoveryPlan{}}
 	digest := sha256.New()
 	isUsed, config := map[string]bool{}, newConfig(d.Disk)
-	layout := config.GetLayout()
+	config.GrownBytes = d.SizeBytes
+	layout, stripeBytes := config.GetGrownLayout(), d.StripeBytes
+	if layout.DiskBytes > layout.UnitBytes*uint64(layout.SegmentCount) {
+		stripeBytes = layout.UnitBytes // A contiguous disk wraps around once it has grown.
+	}
 	for index, g := range d.groups {
 		id := segmentID{d, uint32(index)}
 		if g.hasUsableQuorum() {
@@ -47,7 +51,7 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 		}
 		view := &apiv1.SegmentRecovery{
 			Index: id.index, OffsetBytes: uint64(id.index) * layout.UnitBytes, SizeBytes: layout.GetSegmentBlocks(int(id.index)) * vdisk.BlockBytes,
-			StripeBytes: d.StripeBytes, StrideBytes: d.StripeBytes * uint64(layout.SegmentCount),
+			StripeBytes: stripeBytes, StrideBytes: stripeBytes * uint64(layout.SegmentCount),
 			Problem: g.describeProblem(), PossibleLoss: describeLoss(survivors, found),
 		}
 		for _, r := range survivors {
@@ -169,6 +173,7 @@ func (m *Manager) ApplyRecovery(plan *Recovery, grantNumber uint32) {
 	for _, recovered := range plan.groups {
 		next := &record.Segment{
 			Version: vdisk.GetFirstVersion(recovered.generation), SeedSlots: 1<<recovered.survivorCount - 1, RecoveryGrantNumber: grantNumber,
+			GrownBytes: recovered.disk.RequestedBytes,
 		}
 		for _, s := range recovered.members {
 			next.Members = append(next.Members, s.newMember(next.Version))

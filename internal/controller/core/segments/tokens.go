@@ -15,7 +15,7 @@ func (m *Manager) signConfiguration(id segmentID) []byte {
 // BuildConfiguration returns what the token of one segment says.
 func (d *Disk) BuildConfiguration(index int) vdisk.SegmentConfig {
 	g, config := d.groups[index], newConfig(d.Disk)
-	config.Index, config.Version = uint32(index), g.Version
+	config.Index, config.Version, config.GrownBytes = uint32(index), g.Version, g.GrownBytes
 	config.Learner, config.LearnerSlot = g.Learner.Convert(), uint8(g.LearnerSlot)
 	config.SeedSlots, config.RecoveryGrant = uint8(g.SeedSlots), g.RecoveryGrantNumber
 	for slot, member := range g.Members {
@@ -47,18 +47,19 @@ func (m *Manager) verifyToken(token []byte, diskID uint64, index uint32) (*vdisk
 
 // RestoreSegments gives a disk's record the segments of tokens. The store nodes correct those that are outdated.
 func (m *Manager) RestoreSegments(value *record.Disk, tokens [][]byte) error {
-	segmentCount := 1
+	segmentCount, layoutBytes := 1, uint64(0)
 	for index, token := range tokens {
 		config, err := m.verifyToken(token, value.Id, uint32(index))
-		if err != nil || config.DiskBytes != value.SizeBytes {
+		if err != nil || value.SizeBytes < config.DiskBytes || value.SizeBytes > config.GetGrownLayout().DiskBytes {
 			return fmt.Errorf("segment %d of disk %q has no signed configuration", index, value.Name)
 		}
 		value.SegmentBytes, value.StripeBytes, segmentCount = config.SegmentBytes, config.StripeBytes, config.GetLayout().SegmentCount
-		value.Segments = append(value.Segments, convertToRecord(config))
+		value.Segments, layoutBytes = append(value.Segments, convertToRecord(config)), config.DiskBytes
 	}
 	if len(tokens) < segmentCount {
 		return fmt.Errorf("disk %q has %d segments, which do not cover its %d bytes", value.Name, len(tokens), value.SizeBytes)
 	}
+	value.SizeBytes, value.LayoutBytes, value.RequestedBytes = computeSizes(value, layoutBytes)
 	return nil
 }
 
@@ -71,7 +72,7 @@ func convertToRecordMember(member vdisk.Member) *record.Member {
 
 func convertToRecord(config *vdisk.SegmentConfig) *record.Segment {
 	value := &record.Segment{
-		Version: config.Version, Learner: convertToRecordMember(config.Learner), LearnerSlot: uint32(config.LearnerSlot),
+		Version: config.Version, GrownBytes: config.GrownBytes, Learner: convertToRecordMember(config.Learner), LearnerSlot: uint32(config.LearnerSlot),
 		SeedSlots: uint32(config.SeedSlots), RecoveryGrantNumber: config.RecoveryGrant, IsAdoptedMove: config.IsJoint(),
 		Retired: convertToRecordMember(config.Retired), RetiredVersion: config.RetiredVersion, IsRetiredSource: config.RetiredVersion != 0,
 	}

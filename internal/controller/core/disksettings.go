@@ -1,0 +1,188 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/calls"
+	"drainless/internal/controller/core/writes"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+)
+
+// Lower limits would make a guest time its requests out.
+const (
+	minIOPSLimit       = 10
+	minThroughputLimit = 1 << 20
+)
+
+// UpdateDisk implements the operator API.
+func (c *Core) UpdateDisk(request *apiv1.UpdateDiskRequest) (Query[*apiv1.Disk], error) {
+	diskID, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
+		d, err := apicall.FindByName(&c.disksByName, "disk", request.Name)
+		if err != nil {
+			return 0, err
+		}
+		if err := cmp.Or(c.Features.CheckEnabled(feature.DiskSettings, "a change of a disk"), d.checkLimits(request), d.checkGrowth(request.SizeBytes)); err != nil {
+			return 0, err
+		}
+		if request.MaxIops != nil {
+			writes.Set(c.writes, d.Disk.Disk, &d.MaxIops, *request.MaxIops)
+		}
+		if request.MaxBytesPerSecond != nil {
+			writes.Set(c.writes, d.Disk.Disk, &d.MaxBytesPerSecond, *request.MaxBytesPerSecond)
+		}
+		if request.SizeBytes != nil {
+			c.storage.RequestGrowth(d.Disk, *request.SizeBytes)
+		}
+		copySettingsToVM(c, d)
+		return d.Id, nil
+	})
+	topics := []Topic{{DiskID: diskID}}
+	if d := c.disks[diskID]; d != nil && d.vm != nil {
+		topics = append(topics, Topic{VMID: d.vm.Spec.Id})
+	}
+	return Query[*apiv1.Disk]{Topics: topics, Poll: func() (*apiv1.Disk, bool, error) {
+		d := c.disks[diskID]
+		if d == nil {
+			return nil, true, status.Errorf(codes.NotFound, "disk %q has been deleted", request.Name)
+		}
+		if isDone, err := checkSettingsApplied(c, d, request.GetSizeBytes()); !isDone || err != nil {
+			return nil, false, err
+		}
+		return d.buildView(), true, nil
+	}}, err
+}
+
+func (d *disk) checkLimits(request *apiv1.UpdateDiskRequest) error {
+	switch iops, throughput := request.GetMaxIops(), request.GetMaxBytesPerSecond(); {
+	case d.hasUEFIVariables():
+		return apicall.NewStateError("disk %q has the UEFI variables of its VM, and no settings", d.Name)
+	case iops != 0 && iops < minIOPSLimit:
+		return apicall.NewInvalidError("max_iops is %d, expected at least %d, or zero for no limit", iops, minIOPSLimit)
+	case throughput != 0 && throughput < minThroughputLimit:
+		return apicall.NewInvalidError("max_bytes_per_second is %d, expected at least %d, or zero for no limit", throughput, minThroughputLimit)
+	}
+	return nil
+}
+
+// checkGrowth accepts a nil sizeBytes.
+func (d *disk) checkGrowth(sizeBytes *uint64) error {
+	switch {
+	case sizeBytes == nil || *sizeBytes == d.SizeBytes:
+	case *sizeBytes%vdisk.BlockBytes != 0 || *sizeBytes > maxDiskBytes:
+		return apicall.NewInvalidError("size_bytes is %d, expected a multiple of %d up to %d", *sizeBytes, vdisk.BlockBytes, uint64(maxDiskBytes))
+	case *sizeBytes < max(d.SizeBytes, d.RequestedBytes):
+		return apicall.NewStateError("disk %q has or is growing to %d bytes, and cannot shrink to %d", d.Name, max(d.SizeBytes, d.RequestedBytes), *sizeBytes)
+	case d.IsIncomplete || d.OperatorGrantNumber != 0:
+		return apicall.NewStateError("disk %q has an import or export that has not completed", d.Name)
+	case d.vm != nil && d.vm.Spec.GetLibvirt() != nil && d.vm.mayUseDisks():
+		return apicall.NewStateError("libvirt runs VM %q; disk %q can grow once it has stopped", d.vm.Spec.Name, d.Name)
+	case d.DescribeWait() != "":
+		return apicall.NewStateError("%s", d.DescribeWait())
+	}
+	return nil
+}
+
+// checkSettingsApplied reports whether d has sizeBytes, and its guest the settings. An error leaves them pending.
+func checkSettingsApplied(c *Core, d *disk, sizeBytes uint64) (bool, error) {
+	if d.SizeBytes < sizeBytes {
+		if reason := d.DescribeWait(); reason != "" && c.isWarm {
+			return false, status.Errorf(codes.Aborted, "%s; the disk grows once it has one", reason)
+		}
+		return false, nil
+	}
+	v := d.vm
+	if v == nil || !v.IsActive || v.getDiskRevision() == 0 {
+		return true, nil
+	}
+	owner := c.getOwner(v)
+	if owner.IsUnreachable() {
+		return false, status.Errorf(codes.Aborted, "host %s is disconnected; VM %q gets the settings of disk %q once it is back", owner.Name, v.Spec.Name, d.Name)
+	}
+	call := v.calls.Find(calls.Key{Link: &owner.link, Kind: calls.ConfigureDisks, Number: v.getDiskRevision()})
+	if call != nil && call.Reply.GetError() != "" {
+		return false, status.Errorf(codes.Aborted, "host %s has yet to apply the settings of disk %q, and keeps trying: %s", owner.Name, d.Name, call.Reply.Error)
+	}
+	return call != nil && call.HasSucceeded(), nil
+}
+
+// copySettingsToVM replaces the spec of the disk's VM, which commands and views share.
+func copySettingsToVM(c *Core, d *disk) {
+	if d.vm == nil {
+		return
+	}
+	spec := proto.CloneOf(d.vm.Spec)
+	index := slices.IndexFunc(spec.Disks, func(diskSpec *apiv1.DiskSpec) bool { return diskSpec.Id == d.Id })
+	if index < 0 {
+		return
+	}
+	diskSpec := spec.Disks[index]
+	diskSpec.GrowTo(d.SizeBytes)
+	if diskSpec.MaxIops, diskSpec.MaxBytesPerSecond = d.MaxIops, d.MaxBytesPerSecond; !proto.Equal(spec, d.vm.Spec) {
+		diskSpec.Revision++
+		d.vm.edit().Spec = spec
+		c.vmQueue.Push(d.vm)
+	}
+}
+
+// fillDiskSpec gives the spec of an existing disk what its record says.
+func (d *disk) fillDiskSpec(spec *apiv1.DiskSpec) {
+	spec.Id, spec.SizeBytes, spec.MaxIops, spec.MaxBytesPerSecond = d.Id, d.SizeBytes, d.MaxIops, d.MaxBytesPerSecond
+}
+
+// noteDiskChange follows each new configuration, and each change of health, of a segment of d.
+func noteDiskChange(c *Core, d *disk, hasNewConfiguration bool) {
+	isGrowing := d.RequestedBytes > d.SizeBytes
+	if hasNewConfiguration && c.storage.UpdateSize(d.Disk) {
+		copySettingsToVM(c, d)
+	}
+	if isGrowing {
+		c.config.Sink.Notify(Topic{DiskID: d.Id})
+	}
+}
+
+// resumeGrowth continues the requests of earlier terms, once the disks are loaded.
+func resumeGrowth(c *Core, records []record.Record) {
+	for _, value := range record.Select[*record.Disk](records) {
+		if value.RequestedBytes <= value.SizeBytes {
+			continue
+		}
+		c.clock.Schedule(c.clock.Now(), func() {
+			if d := c.disks[value.Id]; d != nil {
+				c.storage.RequestGrowth(d.Disk, d.RequestedBytes)
+			}
+		})
+	}
+}
+
+func (v *vm) getDiskRevision() (revision uint64) {
+	for _, spec := range v.Spec.Disks {
+		revision += uint64(spec.Revision)
+	}
+	return revision
+}
+
+// requireDiskSettings waits for an open attempt, whose destination may have a smaller disk than the guest would then see.
+func requireDiskSettings(c *Core, v *vm, h *host) {
+	if v.getDiskRevision() == 0 || v.attempt != nil || h != c.getOwner(v) {
+		return
+	}
+	v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.ConfigureDisks, Number: v.getDiskRevision()}).SendUntilSuccess(func() *nodepb.HostCommand {
+		command := &nodepb.ConfigureDisks{VmId: v.Spec.Id}
+		for index, spec := range v.Spec.Disks {
+			if spec.Revision != 0 {
+				command.Disks = append(command.Disks, &nodepb.DiskSettings{Spec: spec, Segments: c.storage.SignConfigurations(v.disks[index].Disk, 2)})
+			}
+		}
+		return &nodepb.HostCommand{Body: &nodepb.HostCommand_ConfigureDisks{ConfigureDisks: command}}
+	})
+}
