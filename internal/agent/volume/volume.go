@@ -158,6 +158,7 @@ func (v *volume) serveDevice(isIntakeBlocked bool) error {
 	})
 	if err == nil {
 		v.device.SetIntakeBlocked(isIntakeBlocked)
+		v.applySettings(v.spec)
 		v.socketPath, err = config.Resources.ServeDevice(v.slot, v.device)
 	}
 	return err
