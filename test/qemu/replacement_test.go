@@ -20,7 +20,10 @@ import (
 	"drainless/internal/testing/fault"
 )
 
-var stallGuestCount = flag.Int("stall-guests", 0, "guests in TestMeasureAgentStalls, which is skipped without any")
+var (
+	stallGuestCount = flag.Int("stall-guests", 0, "guests in TestMeasureAgentStalls, which is skipped without any")
+	stallIOPS       = flag.Int("stall-iops", 500, "requests a second of each of those guests")
+)
 
 func TestLinuxNoticesNoReplacement(t *testing.T) {
 	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
@@ -88,7 +91,7 @@ func readRestartDelay(t *testing.T) time.Duration {
 	return delay
 }
 
-// measureStall runs action while each guest submits 500 random requests a second.
+// measureStall runs action while each guest submits random requests.
 func measureStall(t *testing.T, name string, guests []*testVM, action func()) {
 	const (
 		rampTime, runTime = 3 * time.Second, 4 * time.Second
@@ -105,7 +108,7 @@ func measureStall(t *testing.T, name string, guests []*testVM, action func()) {
 		return outputs
 	}
 	runInAll(`before=$(cat /sys/block/vdb/stat); fio --output-format=terse --thread --name=load --filename=/dev/vdb --ioengine=libaio --direct=1 ` +
-		`--rw=randrw --bs=4k --iodepth=32 --rate_iops=250,250 --time_based --runtime=4 --ramp_time=3 --disk_util=0 --clocksource=clock_gettime ` +
+		`--rw=randrw --bs=4k --iodepth=32 --rate_iops=` + strconv.Itoa(*stallIOPS/2) + ` --time_based --runtime=4 --ramp_time=3 --disk_util=0 --clocksource=clock_gettime ` +
 		`>/tmp/stall 2>&1 & until [ $(awk '{ print $5 }' /sys/block/vdb/stat) -gt $(echo $before | awk '{ print $5 }') ]; do sleep 0.2; done`)
 	// No other command may run in a guest while any fio measures.
 	measured := time.After(rampTime + runTime)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -124,6 +125,7 @@ func (role Role) NewCommand() *cobra.Command {
 		if *isDryRun {
 			return printSettings(command, credentials.Identity())
 		}
+		openRevocationFile(flags, credentials, logger)
 		if dependencies.Telemetry != nil {
 			run = run.WithListener("metrics-listen", *metricsAddress, func(ctx context.Context, listener net.Listener) error {
 				logger.Info("serving metrics", "address", listener.Addr().String())
@@ -145,6 +147,17 @@ func (role Role) NewCommand() *cobra.Command {
 		return nil
 	}
 	return cli.NewGroupCommand(string(role.Name), command.Short, command)
+}
+
+// openRevocationFile keeps the revoked certificates in the daemon's directory, if it has one.
+func openRevocationFile(flags *pflag.FlagSet, credentials *pki.Credentials, logger *slog.Logger) {
+	directory := cmp.Or(flags.Lookup("data-directory"), flags.Lookup("runtime-directory"))
+	if directory == nil || directory.Value.String() == "" {
+		return
+	}
+	if err := credentials.GetRevocations().OpenFile(filepath.Join(directory.Value.String(), "revocations")); err != nil {
+		logger.Warn("cannot read all revoked certificates; a controller will send them again", "error", err)
+	}
 }
 
 func newTelemetryEndpoint(credentials *pki.Credentials) *telemetry.Endpoint {

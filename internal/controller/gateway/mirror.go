@@ -211,12 +211,12 @@ func (m *storeMirror) unwrap(envelope *relay.Envelope) *nodepb.StoreCommand {
 	return command
 }
 
-func (*hostMirror) buildHeartbeatAnswer(position *nodepb.LogPosition) *nodepb.HostCommand {
-	return &nodepb.HostCommand{CommittedPosition: position}
+func (*hostMirror) buildHeartbeatAnswer(position *nodepb.LogPosition, revocationDigest uint64) *nodepb.HostCommand {
+	return &nodepb.HostCommand{CommittedPosition: position, RevocationDigest: revocationDigest}
 }
 
-func (*storeMirror) buildHeartbeatAnswer(position *nodepb.LogPosition) *nodepb.StoreCommand {
-	return &nodepb.StoreCommand{CommittedPosition: position}
+func (*storeMirror) buildHeartbeatAnswer(position *nodepb.LogPosition, revocationDigest uint64) *nodepb.StoreCommand {
+	return &nodepb.StoreCommand{CommittedPosition: position, RevocationDigest: revocationDigest}
 }
 
 func (m *hostMirror) buildPositionReport() *relay.PositionReport {

@@ -38,7 +38,7 @@ type mirror[Message, Command any] interface {
 	buildHello() *relay.Envelope
 	// unwrap records a command, and returns what the node needs of it, or nil.
 	unwrap(envelope *relay.Envelope) *Command
-	buildHeartbeatAnswer(position *nodepb.LogPosition) *Command
+	buildHeartbeatAnswer(position *nodepb.LogPosition, revocationDigest uint64) *Command
 	// buildPositionReport leaves out what only the stream's metadata has.
 	buildPositionReport() *relay.PositionReport
 }
@@ -165,7 +165,7 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 		s.link = link
 	}
 	if isHeartbeat {
-		s.queueCommand(s.mirror.buildHeartbeatAnswer(s.advancePosition(link)))
+		s.queueCommand(s.buildHeartbeatAnswer(link))
 	}
 	s.mutex.Unlock()
 
@@ -182,6 +182,15 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 		link.send(envelope)
 	}
 	return nil
+}
+
+// buildHeartbeatAnswer sends the digest only beside a position, without which the node would take it for a command.
+func (s *session[Message, Command]) buildHeartbeatAnswer(link *leaderLink) *Command {
+	position := s.advancePosition(link)
+	if position == nil {
+		return s.mirror.buildHeartbeatAnswer(nil, 0)
+	}
+	return s.mirror.buildHeartbeatAnswer(position, s.gateway.config.Transport.GetRevocations().GetDigest())
 }
 
 // addIdentity names the stream, its node and its certificate in envelope.

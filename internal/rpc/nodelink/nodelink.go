@@ -31,6 +31,7 @@ import (
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/revocation"
 	"drainless/internal/rpc/transport"
 )
 
@@ -107,6 +108,7 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 	config.Telemetry.SetReadinessCheck(func() error { return errUnanswered })
 	pacer := newRedialPacer(len(config.Addresses))
 	isFailureLogged, state := false, &linkState{positions: openPositionFile(config.PositionPath, logger)}
+	state.revocations.List = config.Transport.GetRevocations()
 	if config.PositionPath != "" {
 		var saver sync.WaitGroup
 		defer saver.Wait()
@@ -141,7 +143,8 @@ func Run[Message, Command any](ctx context.Context, config Config, open Opener[M
 
 // linkState is what a node keeps from one stream to the next.
 type linkState struct {
-	positions *positionFile
+	positions   *positionFile
+	revocations revocation.Client
 
 	stampMutex sync.Mutex
 	lastStamp  int64
@@ -166,7 +169,8 @@ func runConnection[Message, Command any](ctx context.Context, config Config, add
 		return false, cmp.Or(context.Cause(ctx), err)
 	}
 	watchdog.Stop()
-	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, ctx: ctx, cancel: cancel, state: state}
+	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, ctx: ctx, cancel: cancel, state: state, connection: connection}
+	stream.compareRevocations(0) // A controller whose records are closed sends no digest, and may lack them all.
 	config.Telemetry.SetReadinessCheck(func() error {
 		if ctx.Err() != nil || !stream.wasAnswered.Load() {
 			return errUnanswered
@@ -189,6 +193,14 @@ type monitoredStream[Message, Command any] struct {
 	cancel      context.CancelCauseFunc
 	wasAnswered atomic.Bool
 	state       *linkState
+	connection  *grpc.ClientConn
+}
+
+// compareRevocations starts an exchange unless the node's list has digest. The next heartbeat repeats one that fails.
+func (s *monitoredStream[Message, Command]) compareRevocations(digest uint64) {
+	if client := &s.state.revocations; client.List.GetDigest() != digest {
+		go func() { _ = client.Exchange(s.ctx, s.connection) }()
+	}
 }
 
 func (s *monitoredStream[Message, Command]) Send(message *Message) error {
@@ -210,6 +222,7 @@ func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
 		s.wasAnswered.Store(true)
 		if position := any(command).(interface{ GetCommittedPosition() *nodepb.LogPosition }).GetCommittedPosition(); position != nil {
 			s.state.positions.FollowPosition(position)
+			s.compareRevocations(any(command).(interface{ GetRevocationDigest() uint64 }).GetRevocationDigest())
 		} else if storeCommand, _ := any(command).(*nodepb.StoreCommand); storeCommand.GetPositionToSave() != nil {
 			s.state.positions.FollowPosition(storeCommand.PositionToSave)
 			go s.state.positions.answerSaveRequest(s.ctx, any(s).(StoreStream))

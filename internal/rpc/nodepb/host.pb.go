@@ -1139,8 +1139,10 @@ type HostCommand struct {
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	// Only in the answer to a heartbeat, and only for a node that has sent one with its stream.
 	CommittedPosition *LogPosition `protobuf:"bytes,50,opt,name=committed_position,json=committedPosition,proto3" json:"committed_position,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Beside committed_position: the digest of the controller's revocations.
+	RevocationDigest uint64 `protobuf:"fixed64,52,opt,name=revocation_digest,json=revocationDigest,proto3" json:"revocation_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HostCommand) Reset() {
@@ -1352,6 +1354,13 @@ func (x *HostCommand) GetCommittedPosition() *LogPosition {
 		return x.CommittedPosition
 	}
 	return nil
+}
+
+func (x *HostCommand) GetRevocationDigest() uint64 {
+	if x != nil {
+		return x.RevocationDigest
+	}
+	return 0
 }
 
 type isHostCommand_Body interface {
@@ -3007,7 +3016,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
 	"diskImpact\x12!\n" +
-	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\xd2\t\n" +
+	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\xff\t\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -3031,7 +3040,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12B\n" +
 	"\rdomain_answer\x18\x96\x01 \x01(\v2\x1a.drainless.v1.DomainAnswerH\x00R\fdomainAnswer\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
-	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPositionB\x06\n" +
+	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12+\n" +
+	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigestB\x06\n" +
 	"\x04body\"\x9f\x01\n" +
 	"\vCheckHealth\x12*\n" +
 	"\x05specs\x18\x01 \x03(\v2\x14.drainless.v1.VmSpecR\x05specs\x12H\n" +

@@ -98,7 +98,7 @@ func Issue(authorityDirectory, outputDirectory string, role Role, name string) e
 		return err
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name},
+		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{backdatedUnit}},
 		DNSNames:    []string{role.GetServerName()},
 		NotBefore:   time.Now().Add(-maxClockSkew),
 		NotAfter:    time.Now().Add(nodeValidity),

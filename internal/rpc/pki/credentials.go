@@ -26,6 +26,7 @@ type Credentials struct {
 	directory      string
 	identity       Identity
 	grantPublicKey ed25519.PublicKey
+	revocations    *RevocationList
 
 	mutex      sync.Mutex
 	material   *tlsMaterial
@@ -55,8 +56,12 @@ func Load(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the public grant key: %w", err)
 	}
+	c.revocations = newRevocationList(c.GrantVerifier())
 	return c, nil
 }
+
+// GetRevocations returns the revoked certificates that this process knows.
+func (c *Credentials) GetRevocations() *RevocationList { return c.revocations }
 
 // Identity returns the name and role in the node's certificate.
 func (c *Credentials) Identity() Identity { return c.identity }

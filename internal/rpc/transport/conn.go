@@ -22,6 +22,8 @@ type secureConn struct {
 	socket *batchingSocket
 	tls    *tls.Conn
 	peer   pki.Identity
+	// stopWatching is set by Transport.watchPeer.
+	stopWatching func()
 
 	readMutex  sync.Mutex
 	writeMutex sync.Mutex

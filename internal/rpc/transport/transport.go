@@ -50,7 +50,8 @@ type Transport struct {
 	dialer      net.Dialer
 	protocols   []string
 	// pendingLimit replaces maxPendingCount unless it is zero.
-	pendingLimit int
+	pendingLimit       int
+	admitsRevokedPeers bool
 }
 
 // New returns a Transport. faults may be nil.
@@ -126,6 +127,9 @@ func (t *Transport) secure(ctx context.Context, socket net.Conn, newSide func(ne
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn, err := newSecureConn(ctx, socket, newSide, config)
+	if err == nil {
+		err = t.watchPeer(conn)
+	}
 	if err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", socket.RemoteAddr(), err)

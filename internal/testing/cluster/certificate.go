@@ -13,3 +13,8 @@ func (c *Cluster) ReissueCertificate(node *Node) error {
 	}
 	return pki.Issue(c.config.AuthorityDirectory, node.CredentialsDirectory, node.Role, node.Name)
 }
+
+// IssueCredentials writes credentials of the cluster's authority to directory.
+func (c *Cluster) IssueCredentials(directory string, role pki.Role, name string) error {
+	return pki.Issue(c.config.AuthorityDirectory, directory, role, name)
+}

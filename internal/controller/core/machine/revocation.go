@@ -13,6 +13,7 @@ import (
 type Revocations struct {
 	group      *writes.Group
 	byIdentity map[pki.Identity]pki.Revocation
+	changed    []pki.RevocationEntry
 }
 
 // LoadRevocations returns the revocations of records.
@@ -36,14 +37,38 @@ func (h *Host) RecordCertificate(certificate pki.CertificateID) {
 func (r *Revocations) revokeHost(h *record.Host, now time.Time) {
 	identity := pki.Identity{Role: pki.RoleHost, Name: h.Name}
 	extended := r.byIdentity[identity].Extend(pki.CertificateID{SerialNumber: h.CertificateSerialNumber, NotBeforeUnix: h.CertificateNotBeforeUnix}, now)
-	r.byIdentity[identity] = extended
-	r.group.Create(&record.Revocation{Role: string(identity.Role), Name: h.Name, MinNotBeforeUnix: extended.MinNotBeforeUnix, SerialNumbers: extended.SerialNumbers})
+	r.AddEntry(pki.RevocationEntry{Identity: identity, Revocation: extended})
+}
+
+// AddEntry writes nothing if the records already have entry.
+func (r *Revocations) AddEntry(entry pki.RevocationEntry) {
+	identity := entry.Identity
+	merged, hasGrown := r.byIdentity[identity].Merge(entry.Revocation)
+	if !hasGrown {
+		return
+	}
+	r.byIdentity[identity], r.changed = merged, append(r.changed, pki.RevocationEntry{Identity: identity, Revocation: merged})
+	r.group.Create(&record.Revocation{Role: string(identity.Role), Name: identity.Name, MinNotBeforeUnix: merged.MinNotBeforeUnix, SerialNumbers: merged.SerialNumbers})
+}
+
+// ListEntries returns all revocations, in no order.
+func (r *Revocations) ListEntries() (entries []pki.RevocationEntry) {
+	for identity, revocation := range r.byIdentity {
+		entries = append(entries, pki.RevocationEntry{Identity: identity, Revocation: revocation})
+	}
+	return entries
+}
+
+// TakeChangedEntries returns the revocations that have grown since its last call.
+func (r *Revocations) TakeChangedEntries() (changed []pki.RevocationEntry) {
+	changed, r.changed = r.changed, nil
+	return changed
 }
 
 // CheckCertificate returns an error if the certificate of identity is revoked.
 func (r *Revocations) CheckCertificate(identity pki.Identity, certificate pki.CertificateID) error {
 	if revocation, exists := r.byIdentity[identity]; exists && revocation.Contains(certificate) {
-		return fmt.Errorf("the certificate of %s %s was revoked at its removal; it joins again with a new one from `pki issue`", identity.Role, identity.Name)
+		return fmt.Errorf("the certificate of %s %s was revoked at its removal or by `pki revoke`; it joins again with a new one from `pki issue`", identity.Role, identity.Name)
 	}
 	return nil
 }
