@@ -25,6 +25,7 @@ import (
 	"drainless/internal/controller/leader"
 	"drainless/internal/controller/metrics"
 	"drainless/internal/controller/relay"
+	"drainless/internal/platform/garbage"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
@@ -34,7 +35,11 @@ import (
 	"drainless/internal/vmm/drivers"
 )
 
-const streamWindowBytes = 256 << 10
+const (
+	streamWindowBytes = 256 << 10
+	// maxGarbageBytes is what the heap of a large fleet may grow by between two collections.
+	maxGarbageBytes = 1 << 30
+)
 
 // daemon also implements the relay service.
 type daemon struct {
@@ -154,6 +159,7 @@ func (d *daemon) openEtcd(ctx context.Context, listener net.Listener) (client *c
 // its core, which may be ahead of etcd, and reads the records again.
 func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 	config := d.config
+	limiter := garbage.StartLimiter(ctx, maxGarbageBytes, garbage.GetLiveBytes)
 	for isolatedTerm := uint64(0); ; {
 		term, records, err := election.WaitForTerm(ctx)
 		if err != nil {
@@ -164,6 +170,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		current.ListEtcdMembers = d.member.ListNames
 		// If no other controller has taken over, a second resignation would only repeat the outage.
 		current.MayResign = isolatedTerm == 0 || election.HasFollowedSince(isolatedTerm)
+		current.PauseCollector = limiter.Pause
 		d.service.Elected.Store(current)
 		config.Telemetry.SetHealthCheck(current.CheckHealth)
 		err = current.Run(ctx, core.Config{

@@ -1,10 +1,13 @@
 package core_test
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +19,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/testing/diskplan"
@@ -130,6 +134,10 @@ func measureDuration(run func()) time.Duration {
 // connectStores returns the time that the core has taken.
 func (f *benchmarkFleet) connectStores(running *core.Core) (duration time.Duration) {
 	for name, hello := range f.storeHellos {
+		// A gateway sorts them.
+		slices.SortFunc(f.segments[name], func(a, b segmentName) int {
+			return cmp.Or(cmp.Compare(a.diskID, b.diskID), cmp.Compare(a.index, b.index))
+		})
 		for _, segment := range f.segments[name] {
 			hello.Segments = append(hello.Segments, &nodepb.SegmentReport{DiskId: segment.diskID, Index: segment.index, ConfigurationVersion: 1, IsVoting: true})
 		}
@@ -165,6 +173,7 @@ func BenchmarkTakeover(b *testing.B) {
 func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
 	records, recordBytes := decodeRecords(b, parts)
 	runtime.GC()
+	gcPercent := debug.SetGCPercent(-1) // As in a real takeover.
 	var running *core.Core
 	b.ReportMetric(measureDuration(func() {
 		var err error
@@ -172,9 +181,12 @@ func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
 		require.NoError(b, err)
 		running.Start(time.Now())
 	}).Seconds(), "s/indexing")
+	debug.SetGCPercent(gcPercent)
 
 	var hostDuration, storeDuration time.Duration
+	var hostNames []string
 	for _, part := range parts {
+		hostNames = slices.AppendSeq(hostNames, maps.Keys(part.hostHellos))
 		hostDuration += measureDuration(func() {
 			for name, hello := range part.hostHellos {
 				running.ConnectHost(name, "controller", core.Session(rand.Uint64()), hello)
@@ -194,6 +206,14 @@ func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
 		_, err := running.ListStores(&apiv1.ListStoresRequest{})
 		require.NoError(b, err)
 	}).Seconds(), "s/store-list")
+	var planner *wave.Planner
+	b.ReportMetric(measureDuration(func() {
+		var err error
+		planner, err = running.PreparePlan(&apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: hostNames}})
+		require.NoError(b, err)
+	}).Seconds(), "s/plan-locked")
+	b.ReportMetric(measureDuration(func() { require.Empty(b, planner.Run().Blockers) }).Seconds(), "s/plan-unlocked")
+	planner = nil
 
 	runtime.GC()
 	var memory runtime.MemStats

@@ -23,7 +23,8 @@ type disk struct {
 }
 
 func (c *Core) indexDisk(stored *segments.Disk) *disk {
-	d := &disk{Disk: stored, ledger: c.grants.LoadLedger(stored)}
+	d := &disk{Disk: stored, ledger: c.grants.NewLedger(stored)}
+	d.ledger.QueueEarlySurvey()
 	c.disks[d.Id] = d
 	c.disksByName.Load(d.Name, d)
 	return d

@@ -3,17 +3,20 @@ package core
 import (
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 	"time"
 
 	"drainless/internal/controller/core/calls"
 
 	"drainless/internal/controller/core/features"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/parallel"
 )
 
 // maxTombstoneCount is the number of the latest deletions that are remembered.
@@ -58,33 +61,60 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	return c, nil
 }
 
-// loadDisksAndVMs is most of a takeover, so it builds the two indexes in parallel. The
-// result is deterministic: they share nothing, and only the disks' side can add a record.
+// loadDisksAndVMs is most of a takeover, so it builds its indexes in parallel. The result
+// is deterministic: they share nothing, and only that of the segments can add a store's record.
 func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.Vm) error {
-	var diskLoader sync.WaitGroup
-	defer diskLoader.Wait()
-	diskLoader.Go(func() {
-		for _, value := range diskRecords {
-			c.indexDisk(c.storage.LoadDisk(value))
-		}
-	})
-	vms := make([]*vm, len(vmRecords))
-	for index, value := range vmRecords {
+	vms := parallel.Map(vmRecords, func(value *record.Vm) *vm {
 		for _, holder := range []*record.Holder{value.Owner, value.Start.GetTarget()} {
 			if holder != nil && c.hosts[holder.Host] == nil {
-				return fmt.Errorf("%w: VM %q names host %q, which has no record", ErrInconsistent, value.Spec.Name, holder.Host)
+				return nil
 			}
 		}
 		upgradeVM(value)
-		vms[index] = c.addVM(value)
+		return c.newVM(value)
+	})
+	if index := slices.Index(vms, nil); index >= 0 {
+		value := vmRecords[index]
+		return fmt.Errorf("%w: VM %q names host %q or %q, which has no record", ErrInconsistent, value.Spec.Name, value.Owner.GetHost(), value.Start.GetTarget().GetHost())
 	}
-	diskLoader.Wait()
-	for _, v := range vms {
-		if missing := c.attachDisks(v); missing != nil {
+	var missingDisks []*apiv1.DiskSpec
+	parallel.RunAll(func() {
+		for _, v := range vms {
+			c.registerVM(v)
+		}
+	}, func() {
+		for _, v := range vms {
+			c.vms[v.Spec.Id] = v
+			c.vmsByName.Load(v.Spec.Name, v)
+		}
+	}, func() { missingDisks = c.loadDisks(diskRecords, vms) })
+	for index, v := range vms {
+		if missing := missingDisks[index]; missing != nil {
 			return fmt.Errorf("%w: VM %q names disk %q, which has no record", ErrInconsistent, v.Spec.Name, missing.Name)
 		}
+		v.attachDisks()
 	}
 	return nil
+}
+
+// loadDisks returns the result of findDisks for each of vms.
+func (c *Core) loadDisks(values []*record.Disk, vms []*vm) (missingDisks []*apiv1.DiskSpec) {
+	stored := parallel.Map(values, c.storage.NewDisk)
+	parallel.RunAll(func() { c.storage.LoadDisks(stored) }, func() {
+		disks := parallel.Map(stored, func(d *segments.Disk) *disk { return &disk{Disk: d, ledger: c.grants.NewLedger(d)} })
+		parallel.RunAll(func() {
+			for index, d := range disks {
+				c.disks[values[index].Id] = d
+			}
+			missingDisks = parallel.Map(vms, func(v *vm) *apiv1.DiskSpec { return v.findDisks(c.disks) })
+		}, func() {
+			for _, d := range disks {
+				c.disksByName.Load(d.Name, d)
+				d.ledger.QueueEarlySurvey()
+			}
+		})
+	})
+	return missingDisks
 }
 
 // Start must precede every other call. It is separate from New, which takes

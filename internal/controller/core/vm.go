@@ -68,16 +68,28 @@ type vm struct {
 
 func (v *vm) edit() *record.Vm { return writes.Edit(v.writes, v.Vm) }
 
-// attachDisks completes addVM. It returns the first disk that has no record, or nil.
-func (c *Core) attachDisks(v *vm) *apiv1.DiskSpec {
+// attachDisks completes addVM for a VM whose disks all have records.
+func (c *Core) attachDisks(v *vm) {
+	v.findDisks(c.disks)
+	v.attachDisks()
+}
+
+// findDisks sets v.disks. It returns the first disk that has no record, or nil.
+func (v *vm) findDisks(disks map[uint64]*disk) *apiv1.DiskSpec {
 	for index, spec := range v.Spec.ListStoreDisks() {
-		if v.disks[index] = c.disks[spec.Id]; v.disks[index] == nil {
+		if v.disks[index] = disks[spec.Id]; v.disks[index] == nil {
 			return spec
 		}
-		v.disks[index].vm = v
-		v.grants.AttachDisk(v.disks[index].ledger)
 	}
 	return nil
+}
+
+// attachDisks follows findDisks.
+func (v *vm) attachDisks() {
+	for _, d := range v.disks {
+		d.vm = v
+		v.grants.AttachDisk(d.ledger)
+	}
 }
 
 // newVM returns a VM that is in no index.
@@ -92,9 +104,16 @@ func (c *Core) addVM(value *record.Vm) *vm {
 		c.getOrAddHost(value.Owner.Host)
 	}
 	v := c.newVM(value)
-	v.calls = c.dispatcher.NewSet(value.Spec.Id, waveVM{c, v})
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
+	c.registerVM(v)
+	return v
+}
+
+// registerVM is the part of addVM that needs neither vms nor vmsByName.
+func (c *Core) registerVM(v *vm) {
+	value := v.Vm
+	v.calls = c.dispatcher.NewSet(value.Spec.Id, waveVM{c, v})
 	c.indexNICs(v)
 	c.indexUnfencedSources(v)
 	c.counts.vmsByState[v.shownState]++
@@ -104,7 +123,6 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	if v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
 		c.vmQueue.Push(v)
 	}
-	return v
 }
 
 // noteCopyReport keeps what only this report says, since a report without a copy is not retained.

@@ -43,6 +43,8 @@ type Leader struct {
 	ListEtcdMembers func() []string
 	// MayResign allows ErrIsolated even if no other controller has reached this term. Set it before Run.
 	MayResign bool
+	// PauseCollector, unless nil, is called before the core is built. Set it before Run.
+	PauseCollector func() (resume func())
 
 	name      string
 	term      *etcd.Term
@@ -109,6 +111,9 @@ func (l *Leader) loadCore(ctx context.Context, config core.Config, records []rec
 	if onAttemptEnded := config.OnAttemptEnded; onAttemptEnded != nil {
 		// If the write is lost, the next leader ends the attempt again.
 		config.OnAttemptEnded = func(migration *apiv1.Migration) { l.queue.RunWhenWitnessed(func() { onAttemptEnded(migration) }) }
+	}
+	if l.PauseCollector != nil {
+		defer l.PauseCollector()()
 	}
 	var loadErr error
 	err := l.runWhileRenewing(ctx, loadTimeout, func() {

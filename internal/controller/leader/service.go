@@ -4,8 +4,11 @@ package leader
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -22,6 +25,8 @@ type Service struct {
 	Election *etcd.Election
 	// Elected is nil while this controller is not the leader. Its records may be closed, and its core not loaded.
 	Elected atomic.Pointer[Leader]
+	// planMutex bounds the memory of the plans, each of which has a clone of the fleet.
+	planMutex sync.Mutex
 }
 
 // serveQuery answers a call that the core may need time for.
@@ -160,7 +165,16 @@ func (s *Service) WaitForSafeHosts(ctx context.Context, request *apiv1.WaitForSa
 }
 
 func (s *Service) PlanWave(ctx context.Context, request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
-	return serveCall(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).PlanWave)
+	s.planMutex.Lock()
+	defer s.planMutex.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	planner, err := serveCall(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).PreparePlan)
+	if err != nil {
+		return nil, err
+	}
+	return planner.Run(), nil
 }
 
 func (s *Service) StartWave(ctx context.Context, request *apiv1.StartWaveRequest) (*apiv1.Wave, error) {

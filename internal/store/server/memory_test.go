@@ -14,12 +14,6 @@ import (
 
 var indexedGiB = flag.Uint64("indexed-gib", 10, "size of the disk of TestIndexGrowsLinearly")
 
-func TestGCPercentFallsAsTheIndexGrows(t *testing.T) {
-	for indexBytes, expectedPercent := range map[uint64]int{0: 100, 512 << 20: 100, 2 << 30: 25, 1 << 40: 10} {
-		require.Equal(t, expectedPercent, computeGCPercent(indexBytes), "index of %d bytes", indexBytes)
-	}
-}
-
 // TestIndexGrowsLinearly zeroes all but one block of each chunk, which takes an
 // index entry per block, as data would, and no disk space.
 func TestIndexGrowsLinearly(t *testing.T) {

@@ -26,41 +26,39 @@ type Batch struct {
 	Canaries  []*placement.VM
 }
 
-// Plan runs a wave over hosts as if each batch ended before the next began, and changes nothing
-// in fleet. It also returns the hosts that the wave cannot be relied on to empty, each with its Cause.
+// Plan runs a wave over hosts as if each batch ended before the next began. fleet is a result of
+// Fleet.Clone, which it changes. It also returns the hosts that the wave cannot be relied on to empty, each with its Cause.
 func Plan(fleet *placement.Fleet, hosts []*Candidate, limits Limits, firstStageSize, provenCount int) (batches []Batch, blocked []*Candidate) {
-	fleet.Simulate(func() {
-		q := NewQueue(fleet, limits)
-		for _, c := range hosts {
-			fleet.CompleteMoves(c.Host)
-			fleet.SetState(c.Host, c.IsCordoned, placement.TierQueued)
-			q.Add(c)
+	q := NewQueue(fleet, limits)
+	for _, c := range hosts {
+		fleet.CompleteMoves(c.Host)
+		fleet.SetState(c.Host, c.IsCordoned, placement.TierQueued)
+		q.Add(c)
+	}
+	var stage []*Candidate
+	for {
+		stageSize := GetStageSize(firstStageSize, provenCount, 0)
+		admitted := q.Admit(stageSize - len(stage))
+		if len(admitted) == 0 {
+			break
 		}
-		var stage []*Candidate
-		for {
-			stageSize := GetStageSize(firstStageSize, provenCount, 0)
-			admitted := q.Admit(stageSize - len(stage))
-			if len(admitted) == 0 {
-				break
-			}
-			batch := q.simulateBatch(admitted)
-			if stage = append(stage, admitted...); len(stage) == stageSize && q.byName.Len() > 0 {
-				batch.EndsStage, batch.Canaries = true, q.simulateCanaries(stage)
-				provenCount, stage = provenCount+len(stage), nil
-			}
-			batches = append(batches, batch)
+		batch := q.simulateBatch(admitted)
+		if stage = append(stage, admitted...); len(stage) == stageSize && q.byName.Len() > 0 {
+			batch.EndsStage, batch.Canaries = true, q.simulateCanaries(stage)
+			provenCount, stage = provenCount+len(stage), nil
 		}
-		blocked = q.byName.Values()
-		for _, c := range blocked {
-			c.UnplacedVMs = fleet.ListUnplacedVMs(c.Host)
+		batches = append(batches, batch)
+	}
+	blocked = q.byName.Values()
+	for _, c := range blocked {
+		c.UnplacedVMs = fleet.ListUnplacedVMs(c.Host)
+	}
+	for _, p := range q.pools.Values() {
+		// Whether it finds room later depends on timing.
+		if c := p.firstExempt; c != nil && p.firstExemptCause != nil && !slices.Contains(blocked, c) {
+			c.Cause, blocked = p.firstExemptCause, append(blocked, c)
 		}
-		for _, p := range q.pools.Values() {
-			// Whether it finds room later depends on timing.
-			if c := p.firstExempt; c != nil && p.firstExemptCause != nil && !slices.Contains(blocked, c) {
-				c.Cause, blocked = p.firstExemptCause, append(blocked, c)
-			}
-		}
-	})
+	}
 	return batches, blocked
 }
 

@@ -110,7 +110,16 @@ func (f *smallFleet) isPlanAccepted(t *testing.T, maxHosts int) bool {
 		return description + fmt.Sprint(fleet.GetFreeBytes(""))
 	}
 	before := describeFleet()
-	_, blocked := admission.Plan(fleet, candidates[:f.waveHostCount], admission.Limits{MaxHosts: maxHosts, MaxHostsPerDomain: maxHosts}, 1, 0)
+	var sources []*placement.Host
+	for _, c := range candidates[:f.waveHostCount] {
+		sources = append(sources, c.Host)
+	}
+	clone, sources := fleet.Clone(sources)
+	var planned []*admission.Candidate
+	for index, source := range sources {
+		planned = append(planned, &admission.Candidate{Host: source, StaysCordoned: candidates[index].StaysCordoned})
+	}
+	_, blocked := admission.Plan(clone, planned, admission.Limits{MaxHosts: maxHosts, MaxHostsPerDomain: maxHosts}, 1, 0)
 	require.Equal(t, before, describeFleet(), "the plan has changed the fleet")
 	for _, c := range blocked {
 		require.Error(t, c.Cause)

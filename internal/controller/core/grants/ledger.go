@@ -30,11 +30,9 @@ type Ledger struct {
 	alarm timers.Alarm
 }
 
-// LoadLedger returns the ledger of a disk that has a record.
-func (m *Manager) LoadLedger(disk *segments.Disk) *Ledger {
-	l := &Ledger{manager: m, config: &m.config, disk: disk, endedGrants: disk.EndedGrants}
-	l.QueueEarlySurvey()
-	return l
+// NewLedger returns the ledger of a disk that has a record. It is safe for concurrent use. QueueEarlySurvey must follow.
+func (m *Manager) NewLedger(disk *segments.Disk) *Ledger {
+	return &Ledger{manager: m, config: &m.config, disk: disk, endedGrants: disk.EndedGrants}
 }
 
 func (l *Ledger) editRecord() *record.Disk { return writes.Edit(l.config.Writes, l.disk.Disk) }

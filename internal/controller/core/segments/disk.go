@@ -72,36 +72,10 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64, key cells.
 	return nil
 }
 
-// LoadDisk indexes a record at the start of a term.
-func (m *Manager) LoadDisk(value *record.Disk) *Disk {
-	d := m.newDisk(value)
-	for index, config := range value.Segments {
-		if id := (segmentID{d, uint32(index)}); m.sharedGroupsByRecord[config] != nil || config.IsSettled() {
-			g := m.getOrAddSharedGroup(config)
-			m.addSharedSegment(g, id)
-			d.changeCount += uint64(g.Version - 1)
-			for slot := range g.getVoters() {
-				m.addLoad(g.replicas[slot].store, d, 1)
-			}
-		} else {
-			m.addGroup(id)
-		}
-	}
-	return d
-}
-
-func (m *Manager) newDisk(value *record.Disk) *Disk {
-	d := &Disk{Disk: value, writes: m.config.Writes, groups: make([]*group, len(value.Segments)), segmentStates: make([]segmentState, len(value.Segments))}
-	m.disks[d.Id] = d
-	d.upgradeExactState()
-	return d
-}
-
 // addGroup gives a segment its first group, which is not shared.
 func (m *Manager) addGroup(id segmentID) *group {
 	g := &group{Segment: id.disk.Segments[id.index], segmentID: id, isDegraded: true, isWaiting: true}
 	id.disk.groups[id.index], m.unsharedGroups[g] = g, true
-	id.disk.changeCount += uint64(max(g.Version, 1) - 1)
 	m.addSegmentCounts(g, 1)
 	m.addReplacedCounts(g, 1)
 	for memberIndex := range g.getMembers() {
@@ -113,7 +87,8 @@ func (m *Manager) addGroup(id segmentID) *group {
 
 // AddDisk saves a new record, and applies what the store nodes have reported of the disk.
 func (m *Manager) AddDisk(value *record.Disk) *Disk {
-	d := m.newDisk(value)
+	d := m.NewDisk(value)
+	m.disks[d.Id] = d
 	for index := range value.Segments {
 		m.queueGroup(m.addGroup(segmentID{d, uint32(index)}))
 	}

@@ -207,9 +207,13 @@ func (g *group) describeProblem() string {
 
 func (m *Manager) linkReplica(g *group, index int, state replicaState) *Store {
 	s := m.GetOrAddStore(getMember(g.Segment, index).Store)
+	g.linkStore(index, s, state)
+	return s
+}
+
+func (g *group) linkStore(index int, s *Store, state replicaState) {
 	g.replicas[index] = replica{group: g, store: s, listIndex: int32(len(s.replicas)), index: uint8(index), replicaState: state}
 	s.replicas = append(s.replicas, &g.replicas[index])
-	return s
 }
 
 // attachReplica is linkReplica for a new member of a group that is not shared.

@@ -106,10 +106,8 @@ type Manager struct {
 
 	// unsharedGroups has every group that is not shared.
 	unsharedGroups map[*group]bool
-	// Both have every shared group.
-	sharedGroups         map[record.SegmentKey]*group
-	sharedGroupsByRecord map[*record.Segment]*group
-	copysets             map[copysetKey]*copyset
+	sharedGroups   map[record.SegmentKey]*group
+	copysets       map[copysetKey]*copyset
 
 	queuedGroups []*group
 	// blockedGroups wait for something that does not queue them, such as free space.
@@ -129,7 +127,7 @@ func New(config Config, stores []*record.Store) *Manager {
 	m := &Manager{
 		config: config, disks: map[uint64]*Disk{},
 		incarnations: map[uint64]*Store{}, surveys: map[uint64]*Survey{}, orphanDiskIDs: map[uint64]bool{},
-		unsharedGroups: map[*group]bool{}, sharedGroups: map[record.SegmentKey]*group{}, sharedGroupsByRecord: map[*record.Segment]*group{}, copysets: map[copysetKey]*copyset{},
+		unsharedGroups: map[*group]bool{}, sharedGroups: map[record.SegmentKey]*group{}, copysets: map[copysetKey]*copyset{},
 		healthCheckTime: config.GetTime(), waitLogTime: config.GetTime(),
 	}
 	m.updateCells()

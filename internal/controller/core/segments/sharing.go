@@ -109,16 +109,17 @@ func (g *group) canShare() bool {
 		g.countVoters(func(r *replica) bool { return r.isCurrent() && g.isSteady(r.replicaState) }) == vdisk.ReplicaCount && !g.needsNewConfiguration()
 }
 
+func newSharedGroup(config *record.Segment) *group {
+	return &group{Segment: config, sharing: &sharing{}, isDegraded: true, isWaiting: true}
+}
+
 // getOrAddSharedGroup returns the group for a settled configuration. A new one has no segment yet, and replicas with the zero state.
 func (m *Manager) getOrAddSharedGroup(config *record.Segment) *group {
-	if g := m.sharedGroupsByRecord[config]; g != nil {
-		return g
-	}
 	key := config.BuildKey()
 	g := m.sharedGroups[key]
 	if g == nil {
-		g = &group{Segment: config, sharing: &sharing{}, isDegraded: true, isWaiting: true}
-		m.sharedGroups[key], m.sharedGroupsByRecord[config] = g, g
+		g = newSharedGroup(config)
+		m.sharedGroups[key] = g
 		for slot := range g.getVoters() {
 			m.linkReplica(g, slot, replicaState{})
 		}
@@ -186,7 +187,6 @@ func (m *Manager) splitSegment(id segmentID) *group {
 	segments[listIndex], last.getState().listIndex, segments[len(segments)-1] = last, listIndex, segmentID{}
 	if shared.sharing.segments, shared.segmentID = segments[:len(segments)-1], segments[0]; len(segments) == 1 {
 		delete(m.sharedGroups, shared.BuildKey())
-		delete(m.sharedGroupsByRecord, shared.Segment)
 		m.endGroup(shared)
 	} else {
 		testhook.MarkBranch("controller.split_group")

@@ -21,8 +21,26 @@ const (
 	assumedTransferRate = 1 << 30
 )
 
-// PlanWave implements the operator API.
+// PlanWave is PreparePlan and Planner.Run.
 func (service Service) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan, error) {
+	planner, err := service.PreparePlan(request)
+	if err != nil {
+		return nil, err
+	}
+	return planner.Run(), nil
+}
+
+// Planner has a clone of what a plan needs, since one for a large fleet would block the core for too long.
+type Planner struct {
+	plan                       *apiv1.WavePlan
+	fleet                      *placement.Fleet
+	candidates                 []*admission.Candidate
+	patchNs                    int64
+	provenCount, maxMigrations int
+}
+
+// PreparePlan is the part of the operator API's PlanWave that needs the core.
+func (service Service) PreparePlan(request *apiv1.PlanWaveRequest) (*Planner, error) {
 	s := service.scheduler
 	hosts, policy, err := s.selectWaveHosts(request.Wave)
 	if err != nil {
@@ -33,7 +51,8 @@ func (service Service) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan
 	}
 	plan := &apiv1.WavePlan{Policy: policy, HostCount: uint32(len(hosts)), StageHostCounts: []uint32{0}}
 	s.measureTransferRate(plan)
-	var candidates []*admission.Candidate
+	p := &Planner{plan: plan, patchNs: request.PatchNs, provenCount: s.countRolloutProofs(policy.Rollout, hosts), maxMigrations: s.config.MaxMigrations}
+	var sources []*placement.Host
 	for _, h := range hosts {
 		for _, v := range h.vms {
 			if v.GetShownHost() == h {
@@ -43,16 +62,26 @@ func (service Service) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan
 		}
 		blockers := s.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
 		if plan.Blockers = append(plan.Blockers, blockers...); len(blockers) == 0 {
-			candidates = append(candidates, &admission.Candidate{Host: &h.load, StaysCordoned: h.IsOutOfService()})
+			sources, p.candidates = append(sources, &h.load), append(p.candidates, &admission.Candidate{StaysCordoned: h.IsOutOfService()})
 		}
 	}
-	batches, blocked := admission.Plan(s.fleet, candidates, getAdmissionLimits(policy), int(policy.FirstStageHostCount), s.countRolloutProofs(policy.Rollout, hosts))
+	p.fleet, sources = s.fleet.Clone(sources)
+	for index, source := range sources {
+		p.candidates[index].Host = source
+	}
+	return p, nil
+}
+
+// Run does not use the core. It may be called once.
+func (p *Planner) Run() *apiv1.WavePlan {
+	plan, policy := p.plan, p.plan.Policy
+	batches, blocked := admission.Plan(p.fleet, p.candidates, getAdmissionLimits(policy), int(policy.FirstStageHostCount), p.provenCount)
 	for index, batch := range batches {
 		if index == 0 {
 			plan.FreeMemoryBytes = batch.FreeBytes
 		}
-		s.addPlanBatch(plan, batch)
-		plan.EstimatedDurationNs += request.PatchNs + policy.HealthPeriodNs
+		p.addBatch(batch)
+		plan.EstimatedDurationNs += p.patchNs + policy.HealthPeriodNs
 	}
 	for _, candidate := range blocked {
 		plan.Blockers = append(plan.Blockers, listAdmissionBlockers(candidate)...)
@@ -60,7 +89,7 @@ func (service Service) PlanWave(request *apiv1.PlanWaveRequest) (*apiv1.WavePlan
 	plan.BlockerCount = uint32(len(plan.Blockers))
 	plan.Blockers = plan.Blockers[:min(len(plan.Blockers), maxPlanBlockerCount)]
 	plan.StageHostCounts = sliceset.Remove(plan.StageHostCounts, 0)
-	return plan, nil
+	return plan
 }
 
 // listAdmissionBlockers names each VM of a blocked host that has no destination. Without one, only the plan's bounded search has failed.
@@ -133,8 +162,9 @@ func (s *Scheduler) measureTransferRate(plan *apiv1.WavePlan) {
 	}
 }
 
-// addPlanBatch adds the batch's moves and their time, and that of the proofs if it ends a stage.
-func (s *Scheduler) addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch) {
+// addBatch adds the batch's moves and their time, and that of the proofs if it ends a stage.
+func (p *Planner) addBatch(batch admission.Batch) {
+	plan := p.plan
 	var batchBytes, vcpuCount, longestBytes, canaryBytes uint64
 	for _, vms := range batch.VMs {
 		var hostBytes uint64
@@ -153,7 +183,7 @@ func (s *Scheduler) addPlanBatch(plan *apiv1.WavePlan, batch admission.Batch) {
 		plan.MigrationCount++
 	}
 	plan.RequiredMemoryBytes, plan.RequiredVcpuCount = max(plan.RequiredMemoryBytes, batchBytes), max(plan.RequiredVcpuCount, vcpuCount)
-	concurrency := min(uint64(plan.Policy.Concurrency), uint64(cmp.Or(s.config.MaxMigrations, maxConcurrency)))
+	concurrency := min(uint64(plan.Policy.Concurrency), uint64(cmp.Or(p.maxMigrations, maxConcurrency)))
 	plan.EstimatedDurationNs += int64(float64(max(longestBytes, batchBytes/concurrency)+canaryBytes) / float64(plan.TransferBytesPerSecond) * float64(time.Second))
 	plan.StageHostCounts[len(plan.StageHostCounts)-1] += uint32(len(batch.VMs))
 	if batch.EndsStage {
