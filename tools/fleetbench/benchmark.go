@@ -15,6 +15,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
+	"drainless/internal/platform/garbage"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -171,6 +172,9 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	}
 	b.vmCount, seeded.records = seeded.vmCount+guestsPerHost*b.realHostCount, nil
 	debug.FreeOSMemory()
+	// A collection of the simulated fleet takes every CPU from the controllers, so it waits for a limit.
+	debug.SetMemoryLimit(int64(garbage.GetLiveBytes())*2 + 1<<30)
+	debug.SetGCPercent(-1)
 	go b.fleet.Run(ctx)
 
 	b.printProgress("starting the controllers")

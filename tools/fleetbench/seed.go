@@ -36,6 +36,8 @@ const (
 	// The replicas have equal data, which fills usedStoreShare of the store nodes.
 	usedStoreShare    = 0.6
 	seededGrantNumber = 2
+	// seededQuotaBytes is the default of --etcd-quota.
+	seededQuotaBytes = 8 << 30
 )
 
 var vmGibibytes = []uint64{2, 2, 2, 4, 4, 4, 4, 8, 8, 16, 32}
@@ -201,7 +203,7 @@ func (b *benchmark) seedEtcd(ctx context.Context, plan *cluster.Plan, records []
 			if err == nil {
 				members[index], err = etcd.StartMember(groupCtx, etcd.MemberConfig{
 					Credentials: credentials, Transport: transport.New(credentials, nil), Logger: logger, ControllerAddress: node.Address,
-					DataDirectory: filepath.Join(b.directory, "data", node.Name), PeerListen: node.EtcdPeerAddress, Cluster: peers,
+					DataDirectory: filepath.Join(b.directory, "data", node.Name), PeerListen: node.EtcdPeerAddress, Cluster: peers, QuotaBytes: seededQuotaBytes,
 				})
 			}
 			return err

@@ -144,7 +144,7 @@ type waveResult struct {
 func (b *benchmark) runWave(ctx context.Context, setup waveSetup) (*waveResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout+b.scaleTime(time.Hour))
 	defer cancel()
-	// A collection of the simulated fleet takes every CPU, and the runtime forces one after two minutes.
+	// A collection of the simulated fleet takes every CPU.
 	runtime.GC()
 	b.fleet.Update(func(*simhost.World) { b.transfers = transferLog{setup: setup} })
 	flags, err := b.writeHostList(setup)
