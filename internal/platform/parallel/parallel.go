@@ -10,7 +10,9 @@ import (
 const minPartLength = 4096
 
 // CountParts returns the number of goroutines that are worth starting for itemCount cheap items.
-func CountParts(itemCount int) int { return max(min(itemCount/minPartLength, runtime.GOMAXPROCS(0)), 1) }
+func CountParts(itemCount int) int {
+	return max(min(itemCount/minPartLength, runtime.GOMAXPROCS(0)), 1)
+}
 
 // RunParts calls run concurrently for each part below partCount, and waits for the calls.
 func RunParts(partCount int, run func(part int)) {
