@@ -16,6 +16,9 @@ mount --bind "$cache_directory" var/cache/libvirt
 mount -t tmpfs -o mode=755 none /run
 mkdir /run/libvirt
 install -d -m 2750 -g $qemu_id /run/drainless-libvirt
+# libvirt would probe QEMU again at every call, since only its probe can open /dev/kvm.
+install -m 0 /dev/null /run/no-kvm
+[ ! -e /dev/kvm ] || mount --bind /run/no-kvm /dev/kvm
 # Without the machine's cgroups, libvirt creates none.
 umount --lazy /sys
 mount -t sysfs none /sys

@@ -3,6 +3,7 @@
 package libvirt
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -43,7 +44,9 @@ func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	require.Positive(t, frameCount)
 
 	c.setStorageLatency(200 * time.Millisecond)
-	c.RunCommand("wave", "start", "--all", "--no-reboot", "--hook=/bin/true", "--health-period=1s", "--max-pause=800ms")
+	hostsPath := filepath.Join(t.TempDir(), "hosts")
+	writeFile(t, hostsPath, "host-0\nhost-1\n")
+	c.RunCommand("wave", "start", "--hosts="+hostsPath, "--no-reboot", "--hook=/bin/true", "--health-period=1s", "--max-pause=800ms")
 	waveMigrations := c.listMigrations(d.name)[migrationCount:]
 	require.True(t, slices.ContainsFunc(waveMigrations, func(m *apiv1.Migration) bool { return m.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED }))
 	d.findHost()
