@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-race test-qemu test-kvm test-systemd simulate lint model generate clean
+.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-race test-qemu test-libvirt test-kvm test-systemd simulate lint model generate clean
 
 build:
 	$(GO) build -trimpath $(BUILD_FLAGS) -o bin/ ./cmd/...
@@ -43,6 +43,12 @@ test-qemu: real-guest
 	test/qemu/install.sh trixie bin/qemu/10.0
 	$(GO) test -tags qemu -count 1 -timeout 180m -parallel $$((($$(nproc) + 3) / 4)) -v ./test/qemu $(QEMU_TEST_FLAGS)
 
+# Linux guests under libvirt's daemons. Needs root and the packages of test-qemu; LIBVIRT_TEST_FLAGS=-short is the short form.
+test-libvirt: real-guest
+	DEPENDENCY_ROOTS='libvirt-daemon libvirt-daemon-driver-qemu libvirt-daemon-plugin-lockd libvirt-clients dash coreutils util-linux iproute2' \
+	  test/qemu/install.sh trixie-backports bin/libvirt
+	$(GO) test -tags libvirt -count 1 -timeout 120m -parallel $$((($$(nproc) + 7) / 4)) -v ./test/libvirt $(LIBVIRT_TEST_FLAGS)
+
 # Linux under KVM, in emulated hosts where /dev/kvm cannot boot it. Needs root; KVM_TEST_FLAGS='-short -qemu-versions 11.1' is the short form.
 test-kvm: real-guest
 	test/qemu/install.sh bookworm bin/qemu/7.2
@@ -69,7 +75,7 @@ bench-sweep: build
 lint:
 	$(GO) vet ./...
 	$(GOLANGCI_LINT) run ./...
-	$(GOLANGCI_LINT) run --build-tags testhooks,qemu,systemd ./...
+	$(GOLANGCI_LINT) run --build-tags testhooks,qemu,libvirt,systemd ./...
 
 # Needs spin and a C compiler.
 model:

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: build.sh BINARY_DIRECTORY OUTPUT_DIRECTORY
-# Writes the product and its test tools, each as a tarball and as a Debian package. It needs no root.
+# Writes the product, its test tools and its files for libvirt, each as a tarball and as a Debian package. It needs no root.
 set -euo pipefail
 umask 022
 mkdir -p "$2"
@@ -49,3 +49,10 @@ root=$roots/drainless-testing
 install -D -t "$root/usr/bin" "$drainless"-{guest,testing}
 install -D -m 644 -t "$root/usr/share/drainless/scenarios" ../scenarios/*.yaml
 write_package drainless-testing
+
+root=$roots/drainless-libvirt
+install -D libvirt/hook "$root/etc/libvirt/hooks/qemu.d/drainless"
+install -D -m 644 -t "$root/usr/lib/systemd/system" libvirt/drainless-lease.service
+install -D -m 644 libvirt/host-override.conf "$root/usr/lib/systemd/system/drainless-host.service.d/libvirt.conf"
+install -D -m 644 libvirt/tmpfiles.conf "$root/usr/lib/tmpfiles.d/drainless-libvirt.conf"
+write_package drainless-libvirt

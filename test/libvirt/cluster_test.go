@@ -40,7 +40,7 @@ func startCluster(t *testing.T, hostCount int) *testCluster {
 		h := startHost(t, directory, index, hostIndex)
 		c.hosts, config.NodeFlags[h.name] = append(c.hosts, h), []string{"--libvirt-uri=" + h.getURI(), "--memory=64GiB"}
 		c.observer.listen(h)
-		script += fmt.Sprintf("*--machine-id=%s*) exec %s %s \"$@\" ;;\n", h.name, strings.Join(h.listEntryArguments(), " "), clustertest.Build(t))
+		script += fmt.Sprintf("*--machine-id=%s*) exec %s sh /etc/agent.sh \"$@\" ;;\n", h.name, strings.Join(h.listEntryArguments(), " "))
 	}
 	config.InitialProgram.Binary = filepath.Join(directory, "start-node")
 	writeFile(t, config.InitialProgram.Binary, fmt.Sprintf("%sesac\nexec %s \"$@\"\n", script, clustertest.Build(t)))

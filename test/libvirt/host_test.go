@@ -70,8 +70,8 @@ func startHost(t *testing.T, parentDirectory string, clusterIndex, hostIndex int
 		"hosts":                          fmt.Sprintf("127.0.0.1 localhost\n%s %s\n", h.address, h.name),
 		"libvirt/hooks/qemu.d/drainless": string(hook),
 		"libvirt/qemu-lockd.conf":        "auto_disk_leases = 0\nrequire_lease_for_disks = 0\n",
-		"libvirt/libvirtd.conf": fmt.Sprintf("listen_tls = 0\nlisten_tcp = 1\nauth_tcp = \"none\"\nauth_unix_rw = \"none\"\nauth_unix_ro = \"none\"\nhost_uuid = %q\nlog_outputs = \"3:stderr\"\n",
-			uuid.NewString()),
+		"libvirt/libvirtd.conf": fmt.Sprintf("listen_tls = 0\nlisten_tcp = 1\nauth_tcp = \"none\"\nauth_unix_rw = \"none\"\nauth_unix_ro = \"none\"\nhost_uuid = %q\n"+
+			"unix_sock_group = \"libvirt\"\nunix_sock_rw_perms = \"0770\"\nlog_outputs = \"3:stderr\"\n", uuid.NewString()),
 		"libvirt/qemu.conf": fmt.Sprintf("lock_manager = \"lockd\"\nmigration_host = %q\nuser = \"libvirt-qemu\"\ngroup = \"libvirt-qemu\"\ndynamic_ownership = 0\n"+
 			"security_driver = \"none\"\nstdio_handler = \"file\"\nnamespaces = []\ncgroup_controllers = []\n", h.address),
 	} {
@@ -81,7 +81,7 @@ func startHost(t *testing.T, parentDirectory string, clusterIndex, hostIndex int
 	cacheDirectory := getAbsolutePath(t, filepath.Join(*packageRoot, "../cache"))
 	require.NoError(t, os.MkdirAll(cacheDirectory, 0o755))
 	holder := exec.Command("unshare", "--mount", "--net", "--uts", "sh", getAbsolutePath(t, "host.sh"), h.name, h.directory,
-		getAbsolutePath(t, *packageRoot), getAbsolutePath(t, *guestDirectory), cacheDirectory)
+		getAbsolutePath(t, *packageRoot), getAbsolutePath(t, *guestDirectory), cacheDirectory, filepath.Dir(clustertest.Build(t)))
 	holder.Stderr = os.Stderr
 	output, err := holder.StdoutPipe()
 	require.NoError(t, err)
@@ -109,7 +109,7 @@ func (h *host) listEntryArguments() []string {
 
 func (h *host) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, "nsenter", append(h.listEntryArguments()[1:], arguments...)...)
-	command.Env = []string{"PATH=/usr/sbin:/usr/bin:" + filepath.Dir(clustertest.Build(h.t))}
+	command.Env = []string{"PATH=/usr/sbin:/usr/bin:/run/programs"}
 	return command
 }
 

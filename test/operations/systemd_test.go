@@ -84,7 +84,7 @@ func TestSystemdUnits(t *testing.T) {
 		"systemctl reload drainless-host",
 		"systemctl reload drainless-host; systemctl kill --kill-who main --signal KILL drainless-host",
 		"systemctl reload drainless-host",
-		"dpkg --install drainless*.deb",
+		"dpkg --install drainless_*.deb drainless-testing_*.deb",
 	} {
 		oldAgent, oldGuest := getProcessIDs()
 		d.runScript(formatRootScript(1, script))
@@ -102,7 +102,7 @@ func TestSystemdUnits(t *testing.T) {
 	oldAgent, _ := getProcessIDs()
 	d.runScript(formatRootScript(1, `sed -i 's/^host:$/&\n  max-pause: -1s/' /etc/drainless/drainless.yaml
 if systemctl reload drainless-host; then exit 1; fi
-dpkg --force-confold --install drainless*.deb 2>&1 | grep 'the previous agent still serves'
+dpkg --force-confold --install drainless_*.deb drainless-testing_*.deb 2>&1 | grep 'the previous agent still serves'
 cat drainless.yaml > /etc/drainless/drainless.yaml`))
 	agent, _ := getProcessIDs()
 	require.Equal(t, oldAgent, agent, "bad settings leave the agent serving")

@@ -2,7 +2,7 @@
 # Unpacks the QEMU of a Debian suite, with its libraries and firmware, into
 # OUTPUT_DIRECTORY. It needs no root and leaves the system's apt state unchanged.
 # OUTPUT_DIRECTORY/qemu-system-x86_64 runs that QEMU. If it exists, nothing is done.
-# Each further PACKAGE is added without its dependencies.
+# Each further PACKAGE is added without its dependencies, and each one in $DEPENDENCY_ROOTS with them.
 set -euo pipefail
 usage='usage: install.sh SUITE OUTPUT_DIRECTORY [PACKAGE...]'
 suite=${1:?$usage}
@@ -35,7 +35,8 @@ run_apt() {
     -o APT::Sandbox::User="$(id -un)" "$@"
 }
 run_apt update
-run_apt install --download-only --no-install-recommends --target-release "$suite" qemu-system-x86
+# shellcheck disable=SC2086 # It is a list.
+run_apt install --download-only --no-install-recommends --target-release "$suite" qemu-system-x86 ${DEPENDENCY_ROOTS:-}
 (($# == 0)) || (cd "$work_directory/cache/archives" && run_apt download --target-release "$suite" "$@")
 
 rm -rf "$output_directory/root"

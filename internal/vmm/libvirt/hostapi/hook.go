@@ -24,5 +24,9 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 	}
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
-	return Call(ctx, socketPath, Request{Operation: operation, XML: domainXML, Reason: reason})
+	call := Call
+	if operation == Prepare || operation == Restore {
+		call = CallWithRetries // At boot, libvirt may start its domains before the agent listens.
+	}
+	return call(ctx, socketPath, Request{Operation: operation, XML: domainXML, Reason: reason})
 }
