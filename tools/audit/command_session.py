@@ -9,6 +9,7 @@ from findings import Findings
 from session import CONTROLLERS, HOSTS, LONG_PAUSE, NEW_DISKS, Session
 
 MAX_DOUBT_TRY_COUNT = 6
+PRECOPY_TIMEOUT_SECONDS = 60
 
 
 class CommandSession(Session):
@@ -63,12 +64,17 @@ class CommandSession(Session):
 
         pause_count = count_pauses()
         migration_id = self.start_migration(name, f"--to {destination} --handoff drain --bandwidth 6MiB")
-        time.sleep(0.7)  # The destination registers its grant.
-        self.signal_stores(SIGSTOP)
-        wait_until(
-            f"{name} is paused",
-            lambda: count_pauses() > pause_count or self.get_migration_state(migration_id) != "in_progress",
-        )
+        # The destination refuses the pause unless a quorum has answered it within a second, so the store nodes run briefly in each period.
+        deadline = time.monotonic() + PRECOPY_TIMEOUT_SECONDS
+        while True:
+            self.signal_stores(SIGSTOP)
+            time.sleep(0.2)
+            if count_pauses() > pause_count or self.get_migration_state(migration_id) != "in_progress":
+                break
+            self.signal_stores(SIGCONT)
+            if time.monotonic() > deadline:
+                raise AuditError(f"{name} was not paused within {PRECOPY_TIMEOUT_SECONDS} s")
+            time.sleep(0.02)
         if self.get_migration_state(migration_id) != "in_progress":
             self.signal_stores(SIGCONT)
             self.wait_for_migrations()
