@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	storedGiB    = flag.Uint64("stored-gib", 64, "data in the log of BenchmarkLargeLog, a multiple of 64")
+	storedGiB    = flag.Uint64("stored-gib", 64, "data in a largeLog, a multiple of 64")
 	largeLogPath = flag.String("large-log", "", "directory in which BenchmarkLargeLog keeps its log for later runs")
 )
 
@@ -39,9 +39,11 @@ var zeroChecksum = ComputeChecksum(make([]byte, pageBytes))
 type largeLog struct {
 	*Directory
 	chunkCount, firstDataSlot, dataFileCount uint64
+	// keys are the segments, which have equal sizes.
+	keys []SegmentKey
 
-	// isSynced is false while the log is being prepared.
-	isSynced bool
+	// isSynced is false while the log is being prepared. isServed lets a ReadQueue read the data.
+	isSynced, isServed bool
 
 	mutex     sync.Mutex
 	fileCount int
@@ -51,14 +53,22 @@ func newLargeLog(directory *Directory) *largeLog {
 	l := &largeLog{Directory: directory, chunkCount: *storedGiB / 64 * largeSegmentChunks}
 	l.firstDataSlot = firstIndexSlot + l.chunkCount/largeFileSets + 1
 	l.dataFileCount = l.chunkCount * ChunkBlocks / (largeFilePages - 1) * 13 / 10
+	for index := range l.chunkCount / largeSegmentChunks {
+		l.keys = append(l.keys, SegmentKey{Disk: vdisk.ID(1 + index)})
+	}
 	return l
 }
+
+func (l *largeLog) getSegmentChunks() uint64 { return l.chunkCount / uint64(len(l.keys)) }
 
 func (l *largeLog) wrapFile(name string, file File) File {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.fileCount++
 	slot, _ := parseFileName(name)
+	if l.isServed && (slot < firstIndexSlot || uint64(slot) >= l.firstDataSlot) {
+		return file
+	}
 	return &largeFile{file.(*directoryFile), l, uint64(slot)}
 }
 
@@ -78,6 +88,13 @@ func (l *largeLog) Create(name string, sizeBytes int64, _ bool) (File, error) {
 	}
 	defer file.releaseHandle()
 	return l.wrapFile(name, file), handle.Truncate(sizeBytes)
+}
+
+func (l *largeLog) Remove(name string) error {
+	l.mutex.Lock()
+	l.fileCount--
+	l.mutex.Unlock()
+	return l.Directory.Remove(name)
 }
 
 func (l *largeLog) GetAvailableBytes() (uint64, error) {
@@ -132,7 +149,7 @@ func (l *largeLog) listEntries(chunkIndex uint64, entries []entry) []entry {
 
 // buildChunk buffers from none to defaultMergeWeight-1 entries, as in the steady state.
 func (l *largeLog) buildChunk(chunkIndex uint64, entries []entry, data []byte) chunk {
-	c, set := chunk{index: uint32(chunkIndex % largeSegmentChunks), count: 1}, &pageSet{pages: encodeIndexPages(data, entries)}
+	c, set := chunk{index: uint32(chunkIndex % l.getSegmentChunks()), count: 1}, &pageSet{pages: encodeIndexPages(data, entries)}
 	for index := range set.pages {
 		slot, page := firstIndexSlot+chunkIndex/largeFileSets, 1+chunkIndex%largeFileSets*largeSetPages+uint64(index)
 		set.pages[index].location = location(slot*largeFilePages + page)
@@ -151,12 +168,8 @@ func (l *largeLog) buildChunk(chunkIndex uint64, entries []entry, data []byte) c
 	return c
 }
 
-func getLargeLogKey(segmentIndex uint64) SegmentKey {
-	return SegmentKey{Disk: vdisk.ID(1 + segmentIndex)}
-}
-
 // writeCheckpoint logs the chunks directly, since writing terabytes would take hours.
-func (l *largeLog) writeCheckpoint(b *testing.B) {
+func (l *largeLog) writeCheckpoint(b testing.TB) {
 	e := openEngine(b, l, maxDefaultFileBytes)
 	e.files.slots = append(e.files.slots, make([]*logFile, int(l.firstDataSlot+l.dataFileCount)-len(e.files.slots))...)
 	for slot := uint32(firstIndexSlot); int(slot) < len(e.files.slots); slot++ {
@@ -164,14 +177,14 @@ func (l *largeLog) writeCheckpoint(b *testing.B) {
 		require.NoError(b, cmp.Or(err, file.Close()))
 		e.appendRecords(appendPagedSlotRecord(nil, slot, uint64(slot) >= l.firstDataSlot))
 	}
-	for segmentIndex := range l.chunkCount / largeSegmentChunks {
-		records := make([][]byte, largeSegmentChunks/8)
+	for segmentIndex, key := range l.keys {
+		records := make([][]byte, l.getSegmentChunks()/8)
 		runInParallel(len(records), func(index int) {
 			data, entries := make([]byte, maxSetPageCount*pageBytes), make([]entry, 0, ChunkBlocks)
 			for offset := range uint64(8) {
-				chunkIndex := segmentIndex*largeSegmentChunks + 8*uint64(index) + offset
+				chunkIndex := uint64(segmentIndex)*l.getSegmentChunks() + 8*uint64(index) + offset
 				c := l.buildChunk(chunkIndex, l.listEntries(chunkIndex, entries), data)
-				records[index] = appendChunkRecord(records[index], recordChunkUpdate, getLargeLogKey(segmentIndex), &c)
+				records[index] = appendChunkRecord(records[index], recordChunkUpdate, key, &c)
 			}
 		})
 		for group := range slices.Chunk(records, 32) {
@@ -185,7 +198,7 @@ func (l *largeLog) writeCheckpoint(b *testing.B) {
 }
 
 func (l *largeLog) drawBlock(random *rand.Rand) (SegmentKey, uint64) {
-	return getLargeLogKey(random.Uint64N(l.chunkCount / largeSegmentChunks)), random.Uint64N(largeSegmentChunks * ChunkBlocks)
+	return l.keys[random.IntN(len(l.keys))], random.Uint64N(l.getSegmentChunks() * ChunkBlocks)
 }
 
 // writeLongestTail leaves the most that a start can have to replay: overwrites in small
