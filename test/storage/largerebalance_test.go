@@ -15,9 +15,13 @@ import (
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/history/metrics"
 )
 
-var rebalancedGiB = flag.Uint64("rebalanced-gib", 0, "least data that TestWavesDuringPowerLossAndRebalance moves; it stores twice that under $TMPDIR")
+var (
+	rebalancedGiB = flag.Uint64("rebalanced-gib", 0, "least data that TestWavesDuringPowerLossAndRebalance moves; it stores twice that under $TMPDIR")
+	filledGiB     = flag.Uint64("filled-gib", 0, "data of TestNewNodeFillsAndDeadNodeIsRebuilt; it stores four times that under $TMPDIR")
+)
 
 // sumUsedBytes returns the data on nodes, and what they lack of their shares.
 func (c *testCluster) sumUsedBytes(nodes []*cluster.Node) (usedBytes, remainingBytes uint64) {
@@ -107,4 +111,51 @@ func TestWavesDuringPowerLossAndRebalance(t *testing.T) {
 	movedBytes, _ := c.sumUsedBytes(added)
 	t.Logf("%d MiB moved in %s, during %d waves\n%s", movedBytes>>20, time.Since(startTime), waveCount, c.RunCommand("store", "list"))
 	t.Logf("%+v", c.FinishAndCheck(vmNames...))
+}
+
+// TestNewNodeFillsAndDeadNodeIsRebuilt logs the rate at which a fourth node takes its share, that at
+// which it is rebuilt after a wipe, and the latency of a neighbor's writes at depth 1 meanwhile.
+func TestNewNodeFillsAndDeadNodeIsRebuilt(t *testing.T) {
+	if *filledGiB == 0 {
+		t.Skip("it needs -filled-gib")
+	}
+	const vmCount, disksPerVM = 4, 8
+	c := &testCluster{Fixture: clustertest.StartFixture(t, cluster.Config{
+		Size: cluster.Size{StoreCount: 4, HostCount: 2, ControllerCount: 1}, HistoryDirectory: t.TempDir(), OmitReplicaRecords: true,
+		Flags: map[pki.Role][]string{pki.RoleController: {"--min-rebalance=64MiB"}},
+	})}
+	added := c.GetNodes(pki.RoleStore)[3:]
+	c.RunCommand("store", "remove", added[0].Name)
+	vmNames := []string{"neighbor"}
+	c.createVM("neighbor", "--disks=1", "--disk-size=16MiB", "--queue-depth=1", "--iops=0", "--read-ratio=0", "--flush-ratio=0", "--block-sizes=4KiB")
+	for index := range vmCount {
+		name := fmt.Sprint("vm-", index)
+		c.createVM(name, fmt.Sprint("--disks=", disksPerVM), fmt.Sprintf("--disk-size=%dMiB", *filledGiB<<10/(vmCount*disksPerVM)), "--prefill", "--iops=200")
+		c.WaitUntil(name+" has filled its disks", func() bool { return c.GetGuestStatus(name).Phase == apiv1.GuestPhase_GUEST_PHASE_RUNNING })
+		vmNames = append(vmNames, name)
+	}
+	intervals := map[string]metrics.Options{}
+	measureCopy := func(stage string) {
+		waitForBytes := func(minBytes uint64) (usedBytes uint64) {
+			c.WaitUntil(stage, func() bool { usedBytes, _ = c.sumUsedBytes(added); return usedBytes >= minBytes })
+			return usedBytes
+		}
+		// The node takes at least 90% of three quarters of the data.
+		startBytes, startTime := waitForBytes(*filledGiB<<30/50), time.Now()
+		endBytes, endTime := waitForBytes(*filledGiB<<30*6/10), time.Now()
+		t.Logf("%s: %.0f MiB/s", stage, float64(endBytes-startBytes)/(1<<20)/endTime.Sub(startTime).Seconds())
+		intervals[stage] = metrics.Options{Start: startTime, End: endTime, GetGroup: func(vmName string) string { return vmName }}
+		c.WaitUntil("the moves have ended", func() bool { _, remainingBytes := c.sumUsedBytes(added); return remainingBytes == 0 })
+		c.waitForRedundancy()
+	}
+	c.RunCommand("store", "add", added[0].Name)
+	measureCopy("fill")
+	c.wipeStore(added[0])
+	measureCopy("rebuild")
+	c.FinishAndCheck(vmNames...)
+	for stage, options := range intervals {
+		result, err := metrics.Compute(c.HistoryDirectory, options)
+		require.NoError(t, err)
+		t.Logf("%s: the neighbor's latency in ms is %+v", stage, result.Groups["neighbor"].RequestLatency)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,6 +27,12 @@ var (
 	overwriteKiB = flag.Uint64("overwrite-kib", 16, "size of the overwrites of TestNodesThatAre60PercentFull")
 )
 
+func getUsedPercent(t *testing.T, node *cluster.Node) uint64 {
+	var status unix.Statfs_t
+	require.NoError(t, unix.Statfs(node.DataDirectory, &status))
+	return 100 - 100*status.Bavail/status.Blocks
+}
+
 // TestNodesThatAre60PercentFullUpgradeInPlaceAndTakeOverwrites lets the release fill the rest of each
 // file system with garbage, upgrades every node under uniform random overwrites, and continues those.
 func TestNodesThatAre60PercentFullUpgradeInPlaceAndTakeOverwrites(t *testing.T) {
@@ -42,14 +49,14 @@ func TestNodesThatAre60PercentFullUpgradeInPlaceAndTakeOverwrites(t *testing.T) 
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = unix.Unmount(path, unix.MNT_DETACH) })
 	}
-	c := &mixedCluster{release: release, current: cluster.Program{Binary: clustertest.Build(t)}, isUpgraded: map[string]bool{}}
+	c := &mixedCluster{release: release, current: cluster.Program{Binary: clustertest.Build(t)}}
 	c.Fixture = clustertest.StartFixture(t, cluster.Config{
 		Directory: directory, InitialProgram: release, HistoryDirectory: t.TempDir(), OmitReplicaRecords: true,
 		Flags: map[pki.Role][]string{pki.RoleStore: {fmt.Sprintf("--log-file-size=%dKiB", min(*nodeMiB*4, 8<<10))}},
 	})
 	c.Timeout += time.Duration(*nodeMiB) * 20 * time.Millisecond
 	diskMiB, stores := *nodeMiB*60/100/vmCount, c.GetNodes(pki.RoleStore)
-	// The release refuses writes, and stays degraded, if those pending exceed its spare log files.
+	// The pending writes stay within about one log file.
 	queueDepthFlag := fmt.Sprint("--queue-depth=", min(max(*nodeMiB/64, 1), 32))
 	var vmNames []string
 	c.useReleaseCLI(func() {
@@ -71,24 +78,31 @@ func TestNodesThatAre60PercentFullUpgradeInPlaceAndTakeOverwrites(t *testing.T) 
 	overwriteData := func(stage string) {
 		startTime, startCount, requestCount := time.Now(), countRequests(), vmCount*diskMiB<<10 / *overwriteKiB
 		c.WaitUntil("the guests have written the size of their disks", func() bool { return countRequests() >= startCount+requestCount })
-		var status unix.Statfs_t
-		require.NoError(t, unix.Statfs(stores[0].DataDirectory, &status))
-		t.Logf("%s: %.0f writes a second; files take %d%% of the capacity", stage, float64(requestCount)/time.Since(startTime).Seconds(), 100-100*status.Bavail/status.Blocks)
+		t.Logf("%s: %.0f writes a second; files take %d%% of the capacity", stage, float64(requestCount)/time.Since(startTime).Seconds(), getUsedPercent(t, stores[0]))
 	}
 
 	overwriteData("release")
-	for _, node := range c.Nodes {
+	// Without a free file, the release may refuse repair for as long as the load lasts, so the store nodes go first.
+	for _, node := range stores {
 		before := c.GetStore(node)
-		c.upgradeNode(node.Name)
-		if node.Role == pki.RoleStore {
-			require.GreaterOrEqual(t, before.UsedBytes, vmCount*diskMiB<<20)
-			require.Equal(t, before.Incarnation, c.GetStore(node).Incarnation, "%s has not kept its data", node.Name)
-		}
+		require.GreaterOrEqual(t, before.UsedBytes, vmCount*diskMiB<<20)
+		startTime := time.Now()
+		require.NoError(t, node.Restart(t.Context(), c.current))
+		c.WaitUntil(node.Name+" has removed the files that it does not need", func() bool { return getUsedPercent(t, node) < 90 })
+		c.WaitUntil(node.Name+" is connected", func() bool { return c.GetStore(node).State == apiv1.StoreState_STORE_STATE_CONNECTED })
+		require.Equal(t, before.Incarnation, c.GetStore(node).Incarnation, "%s has not kept its data", node.Name)
 		c.WaitForRequests(vmNames[0], 100)
+		t.Logf("%s is upgraded after %s", node.Name, time.Since(startTime))
+	}
+	c.WaitUntil("no segment is degraded", func() bool { return c.GetStatus().DegradedSegmentCount == 0 })
+	for _, node := range slices.Concat(c.GetNodes(pki.RoleController), c.GetNodes(pki.RoleHost)) {
+		require.NoError(t, node.Restart(t.Context(), c.current))
+		require.NoError(t, c.WaitUntilReady(t.Context()))
 	}
 	c.waitForFeatures()
 	for round := range *roundCount {
 		overwriteData(fmt.Sprint("round ", round))
 	}
+	c.waitUntilHealthy()
 	c.FinishAndCheck(vmNames...)
 }
