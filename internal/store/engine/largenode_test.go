@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/cli"
 	"drainless/internal/cli/daemon/storerole"
 	"drainless/internal/rpc/pki"
@@ -21,6 +20,7 @@ import (
 	"drainless/internal/store/server"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/testing/history/check"
 	"drainless/internal/testing/history/metrics"
 )
 
@@ -128,22 +128,27 @@ func TestLargeNodes(t *testing.T) {
 	})
 	require.NoError(t, c.stores[2].Start(t.Context()))
 	c.waitUntilHealthy()
-	c.WaitUntil("the guest has read its writes back", func() bool {
-		return c.ControlGuest("large", apiv1.GuestAction_GUEST_ACTION_FINISH_WORKLOAD).Phase == apiv1.GuestPhase_GUEST_PHASE_FINISHED
-	})
+	c.WaitForRequests("large", 1000)
 	c.logMemory("after the restart")
 
 	c.RunCommand("vm", "delete", "large", "--force")
 	measureInterval("deletion", func() {
 		usedBytes := c.GetStore(c.stores[0]).UsedBytes
 		c.RunCommand("disk", "delete", "full-0")
+		startTime := time.Now()
+		c.WaitUntil("the deletion has begun", func() bool { return c.GetStore(c.stores[0]).UsedBytes < usedBytes-diskGiB<<30/100 })
+		t.Logf("the deletion has begun after %s", time.Since(startTime))
 		for _, node := range c.stores {
 			c.WaitUntil(node.Name+" has freed the disk", func() bool { return c.GetStore(node).UsedBytes <= usedBytes-diskGiB<<30 })
 		}
 		time.Sleep(*loadDuration) // Compaction now frees the files.
 	})
 	c.logMemory("after the deletion")
-	c.FinishAndCheck("neighbor")
+	// A read-back of the large disk would take hours, since its guest tracks its writes in large ranges.
+	require.NoError(t, c.Stop())
+	report, err := check.Run(c.HistoryDirectory)
+	require.NoError(t, err)
+	require.True(t, report.IsClean(), "%+v", report)
 	for name, options := range intervals {
 		result, err := metrics.Compute(c.HistoryDirectory, options)
 		require.NoError(t, err)
