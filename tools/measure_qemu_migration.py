@@ -82,9 +82,9 @@ def format_attempt(migration: dict[str, Any], memory_gib: float, cpu_seconds: li
     if not metrics.get("pause_ns"):
         return f"{migration['state']}: {migration['reason']}"
     seconds = (metrics["pause_start_unix_ns"] + metrics["pause_ns"] - metrics["start_unix_ns"]) / 1e9
-    parts = "+".join(f"{metrics[part + '_ns'] / 1e6:.0f}" for part in PAUSE_PARTS)
+    parts = "+".join(f"{metrics.get(part + '_ns', 0) / 1e6:.0f}" for part in PAUSE_PARTS)
     costs = "+".join(f"{part / memory_gib:.2f}" for part in cpu_seconds)
-    return (f"{migration['state']}: {memory_gib / seconds:.2f} GiB/s, first round {memory_gib * 1e9 / max(1, metrics['first_round_ns']):.2f}, "
+    return (f"{migration['state']}: {memory_gib / seconds:.2f} GiB/s, first round {memory_gib * 1e9 / max(1, metrics.get('first_round_ns', 0)):.2f}, "
             f"CPU-s/GiB {costs}, pause {metrics['pause_ns'] / 1e6:.1f} ms ({parts})")
 
 

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/migration"
+	"drainless/internal/vmm/qemu"
 )
 
 // reservedDescriptorCount is enough for about 400 disks of 8 queues.
@@ -70,7 +71,8 @@ func countQueues(spec *apiv1.VmSpec) (count int) {
 }
 
 func countMigrationDescriptors(spec *apiv1.VmSpec) int {
-	return descriptorsPerOutgoingMigration + migration.GetChannelCount(spec.GetMemoryBytes()) + len(spec.GetDisks()) + descriptorsPerNIC*len(spec.GetNics())
+	return descriptorsPerOutgoingMigration + migration.GetChannelCount(spec.GetMemoryBytes()) + qemu.CountMultifdDescriptors(spec) +
+		len(spec.GetDisks()) + descriptorsPerNIC*len(spec.GetNics())
 }
 
 func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {

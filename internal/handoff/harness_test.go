@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,8 @@ const (
 
 // network connects test hosts. Messages stay in it until a test delivers them.
 type network struct {
+	// spec replaces that of a VM without properties.
+	spec     *apiv1.VmSpec
 	t        *testing.T
 	now      time.Time
 	hosts    map[string]*testHost
@@ -170,7 +173,7 @@ func (n *network) releaseAttempt(source, destination *testHost, grantNumber uint
 
 func (h *testHost) newAssignment(grantNumber uint32) *nodepb.Assignment {
 	return &nodepb.Assignment{
-		Spec:        &apiv1.VmSpec{Id: testVMID},
+		Spec:        cmp.Or(h.network.spec, &apiv1.VmSpec{Id: testVMID}),
 		AttemptId:   uint64(grantNumber),
 		GrantNumber: grantNumber,
 		BootId:      h.config.BootID,

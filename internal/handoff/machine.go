@@ -98,7 +98,9 @@ type copyState struct {
 	// exitErr is not nil once the guest has ended.
 	exitErr error
 	// isReplaying is set from a rollback until its replays have completed.
-	isReplaying          bool
+	isReplaying bool
+	// missedMaxPause is the longest pause deadline that an attempt has missed.
+	missedMaxPause       time.Duration
 	loadTime, resumeTime time.Time
 	stopWaiters          []func()
 	// shutdownReplies answer the stops that wait for the guest to power off.

@@ -18,7 +18,9 @@ import (
 type attemptState struct {
 	transfer Transfer
 	options  *apiv1.HandoffOptions
-	phase    apiv1.HandoffPhase
+	// spec is nil after a restart.
+	spec  *apiv1.VmSpec
+	phase apiv1.HandoffPhase
 	// minMaxPause is a lower bound for the pause deadline.
 	minMaxPause time.Duration
 
@@ -84,6 +86,7 @@ func (m *Machine) StartAttempt(command *nodepb.StartAttempt) {
 	m.saveRecord()
 	m.attempt = &attemptState{
 		options:   command.Options,
+		spec:      assignment.Spec,
 		phase:     apiv1.HandoffPhase_HANDOFF_PHASE_PREPARE,
 		startTime: m.environment.Now(),
 		transfer:  m.copy.StartTransfer(command),
@@ -171,11 +174,21 @@ func (m *Machine) RequestPause(attemptID uint64) bool {
 		m.environment.Schedule(max(0, maxPause-time.Duration(attempt.transfer.GetMetrics().RoundTripNs)/2), func() {
 			if m.isAttemptUndecided(attemptID) {
 				testhook.MarkBranch("handoff.pause_deadline")
-				m.failAttempt(newDeadlineError(maxPause, attempt.transfer.GetMetrics()))
+				m.failAtDeadline(maxPause)
 			}
 		})
 	}
 	return true
+}
+
+// failAtDeadline ends the retries of a VM whose size has made it miss a deadline twice. One miss may have another cause.
+func (m *Machine) failAtDeadline(maxPause time.Duration) {
+	err := newDeadlineError(maxPause, m.attempt.transfer.GetMetrics())
+	if cause := m.attempt.spec.ExplainMissedDeadline(maxPause); cause != nil && m.copy.missedMaxPause >= maxPause {
+		err = &AttemptError{Side: SideSource, IsPermanent: true, Err: fmt.Errorf("%s, as in an earlier attempt: %w", err.Error(), cause)}
+	}
+	m.copy.missedMaxPause = max(m.copy.missedMaxPause, maxPause)
+	m.failAttempt(err)
 }
 
 // newDeadlineError names the part of the pause that had not ended at its deadline.

@@ -69,7 +69,7 @@ func useTestHosts(t *testing.T, config *cluster.Config, network *testnetwork.Net
 	require.NoError(t, err)
 	cpus, err := system.CPUInfo()
 	require.NoError(t, err)
-	config.Flags[pki.RoleHost] = append(config.Flags[pki.RoleHost], "--memory=512MiB", "--network="+testnetwork.Name+"=bridge:guests")
+	config.Flags[pki.RoleHost] = append(config.Flags[pki.RoleHost], "--memory=640MiB", "--network="+testnetwork.Name+"=bridge:guests")
 	config.InitialProgram = cluster.Program{Binary: getAbsolutePath(t, "testhost/run.sh"), Environment: []string{
 		"TEST_BINARY=" + binary, "TEST_DIRECTORY=" + config.Directory, "TEST_SUBNET=" + testHostSubnet, fmt.Sprintf("TEST_TSC_KHZ=%.0f", 1000*cpus[0].CPUMHz),
 		"TEST_EMULATOR=" + filepath.Join(qemuPath, "11.1/qemu-system-x86_64"), "TEST_HOST_IMAGES=" + getAbsolutePath(t, *testHostDirectory),
@@ -123,7 +123,7 @@ func testLinuxUnderKVM(t *testing.T, version string, network *testnetwork.Networ
 	})
 	c.setQEMU("default", version, "")
 	t.Logf("%s: the cluster is ready; emulated hosts: %t", time.Since(startTime), isEmulated)
-	v := c.createVM("linux", selectSize(1, 2), "--accelerator=kvm", "--cpu-model=host", "--memory=128MiB", "--disk-size=16MiB", "--nic="+testnetwork.Name, "--timeout="+waitTimeout.String(),
+	v := c.createVM("linux", selectSize(1, 2), "--accelerator=kvm", "--cpu-model=host", fmt.Sprintf("--memory=%dMiB", multifdMemoryMiB), "--disk-size=16MiB", "--nic="+testnetwork.Name, "--timeout="+waitTimeout.String(),
 		"--kernel=vmlinuz", "--initrd=initrd", "--kernel-command-line=console=ttyS0 quiet init_on_alloc=0 nohpet no_timer_check mitigations=off cryptomgr.notests workload=verifier address="+echoAddress.Addr().String())
 	t.Logf("%s: QEMU runs", time.Since(startTime))
 	v.waitForVerifiedPasses(1)

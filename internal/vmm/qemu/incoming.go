@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -79,7 +80,7 @@ func (in *incoming) loadChunk(chunk []byte) error {
 	case in.hasEnded.Load():
 		return errors.New("a chunk follows the end of the migration")
 	case kind == chunkPages:
-		return in.pageLoad.loadPages(payload)
+		return in.pageLoad.readPages(bytes.NewReader(payload), len(payload))
 	case kind == chunkPCIAddresses:
 		return in.instance.loadPCIAddresses(payload)
 	case kind == chunkEnd:

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/pages"
 	"drainless/internal/vmm/precopy"
@@ -67,6 +68,20 @@ func (s *serializedStream) WaitForChunkAck() ([]byte, error) {
 	return s.Stream.WaitForChunkAck()
 }
 
+func getMultifdChannelCount(memoryBytes uint64) int {
+	return max(1, min(maxMultifdChannelCount, int(memoryBytes/memoryPerMultifdChannel), runtime.NumCPU()/4))
+}
+
+// CountMultifdDescriptors returns the most descriptors that multifd adds to the agent's for an outgoing migration of spec.
+func CountMultifdDescriptors(spec *apiv1.VmSpec) int {
+	// A channel has its socket, the holder's duplicate, /dev/null and a pipe for splice.
+	const baseCount, countPerChannel = 6, 5
+	if spec.GetQemu() == nil || !usesHugePages(spec.MemoryBytes) {
+		return 0
+	}
+	return baseCount + countPerChannel*getMultifdChannelCount(spec.MemoryBytes)
+}
+
 // canCopyPages needs a QEMU whose pre-copy may fail when the agent dies.
 func (i *instance) canCopyPages(optionalKinds []byte) bool {
 	return i.version.isAtLeast(9, 2) && usesHugePages(i.memoryBytes) && slices.Contains(optionalKinds, chunkPages)
@@ -81,7 +96,7 @@ func (o *outgoing) preparePageCopy(stream vmm.Stream) error {
 	}
 	c := &pageCopy{
 		stream: stream, reader: newMultifdReader(i.memoryBytes), mapping: mapping,
-		channelCount: max(1, min(maxMultifdChannelCount, int(i.memoryBytes/memoryPerMultifdChannel), runtime.NumCPU()/4)),
+		channelCount: getMultifdChannelCount(i.memoryBytes),
 		sender:       pages.NewSender(stream, mapping.bytes, pages.SenderConfig{Prefix: []byte{chunkFormatVersion, chunkPages}, AllocatesZeroPages: true}),
 	}
 	o.relayMutex.Lock()

@@ -3,6 +3,8 @@ package qemu
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"sync"
 
 	"drainless/internal/vmm/pages"
@@ -33,18 +35,34 @@ func newPageLoad(directory string, memoryBytes uint64) (*pageLoad, error) {
 	return l, nil
 }
 
-// loadPages takes the payload of chunkPages. It is safe for concurrent use.
-func (l *pageLoad) loadPages(payload []byte) error {
+// ReadChunk implements vmm.ChunkReader.
+func (i *instance) ReadChunk(source io.Reader, sizeBytes int) error {
+	var header [chunkHeaderBytes]byte
+	if _, err := io.ReadFull(io.LimitReader(source, int64(sizeBytes)), header[:]); err != nil {
+		return err
+	}
+	if expected := [...]byte{chunkFormatVersion, chunkPages}; header != expected {
+		return fmt.Errorf("a channel's chunk starts with %v, expected %v", header, expected)
+	}
+	current, _ := i.getIncoming()
+	if current == nil || current.hasEnded.Load() {
+		return errors.New("the guest has no open incoming migration")
+	}
+	return current.pageLoad.readPages(source, sizeBytes-chunkHeaderBytes)
+}
+
+// readPages takes the payload of chunkPages. It is safe for concurrent use.
+func (l *pageLoad) readPages(source io.Reader, sizeBytes int) error {
 	if l != nil {
 		l.start.Do(func() { l.loader = pages.NewLoader(l.mapping.bytes) })
 	}
 	if l == nil || l.loader == nil {
 		return errors.New("a chunk has pages of a guest whose memory is in QEMU's stream")
 	}
-	if len(payload) == 0 {
+	if sizeBytes == 0 {
 		return nil
 	}
-	return l.mapping.useBytes(func() error { return l.loader.Load(payload) })
+	return l.mapping.useBytes(func() error { return l.loader.ReadChunk(source, sizeBytes) })
 }
 
 // recordStream precedes each part of QEMU's stream. If that has the memory too, huge pages are allocated ahead of it.
