@@ -95,13 +95,14 @@ func Run(ctx context.Context, config Config) error {
 		runtime:     runtime,
 		vms:         map[uint64]*vm{},
 	}
-	a.storePool = pool.New(pool.Config{Transport: config.Transport, Verifier: a.succession.wrapVerifier(config.Credentials.GrantVerifier()), Logger: config.Logger})
+	pacer := migration.NewPacer()
+	a.storePool = pool.New(pool.Config{Transport: config.Transport.WithSocketControl(pacer.AddDiskSocket), Verifier: a.succession.wrapVerifier(config.Credentials.GrantVerifier()), Logger: config.Logger})
 	a.bufferBudget = blk.NewBudget(blk.DefaultBudgetBytes)
 	config.libvirt = a.libvirt.createDriver(config)
 	a.network = a.newNetworkDriver(newDriver(config))
 	a.driver = successorDriver{Driver: a.network, succession: &a.succession}
 	a.endpoint = migration.NewEndpoint(migration.Config{
-		Host: a.machineConfig.Host, AdvertiseAddress: config.AdvertiseAddress, Transport: config.Transport,
+		Host: a.machineConfig.Host, AdvertiseAddress: config.AdvertiseAddress, Transport: config.Transport, Pacer: pacer,
 		Pauses: &a.priority, Logger: a.logger, OnPhase: config.OnPhase, GetVM: a.getVM, VerifyAssignment: a.verifyAssignment,
 		OtherProtocols: network.ListProtocolNames(), ServeOther: a.network.ServeConnection,
 	})

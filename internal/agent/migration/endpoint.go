@@ -58,7 +58,9 @@ type Config struct {
 	Host, AdvertiseAddress string
 	Transport              *transport.Transport
 	Pauses                 *priority.Pauses
-	Logger                 *slog.Logger
+	// Pacer is the result of NewPacer.
+	Pacer  *pacer.Pacer
+	Logger *slog.Logger
 	// OnPhase is called at each phase of an attempt, which waits for it. It may be nil.
 	OnPhase          func(PhaseEvent)
 	GetVM            func(vmID uint64) VM
@@ -74,7 +76,6 @@ type Endpoint struct {
 	heldPhases sync.Map
 	config     Config
 	bulkSlots  *semaphore.Weighted
-	pacer      *pacer.Pacer
 	budget     *peerBudget
 	// streams maps an attemptKey to the *stream that its Prepare has opened.
 	streams sync.Map
@@ -82,10 +83,13 @@ type Endpoint struct {
 
 type attemptKey struct{ vmID, attemptID uint64 }
 
+// NewPacer returns the pacer of a host.
+func NewPacer() *pacer.Pacer { return pacer.New(getMaxWriterCount()) }
+
 // NewEndpoint returns an Endpoint that does not accept connections yet.
 func NewEndpoint(config Config) *Endpoint {
 	config.Transport = config.Transport.WithProtocols(append(handoffProtocol.ListNames(), config.OtherProtocols...))
-	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), pacer: pacer.New(getMaxWriterCount()), budget: newPeerBudget()}
+	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), budget: newPeerBudget()}
 }
 
 // Listen returns the listener for Serve.

@@ -47,7 +47,7 @@ func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link
 	e.reachPhase(*event, PhasePrepare)
 	l := &outgoingLink{
 		ctx: ctx, destination: &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress},
-		flow: e.pacer.NewFlow(command.Assignment.Spec.MemoryBytes),
+		flow: e.config.Pacer.NewFlow(command.Assignment.Spec.MemoryBytes),
 	}
 	s, err := e.dialStream(ctx, e.config.Transport.WithUnsentLimit(maxUnsentBytes).WithSocketControl(func(_, _ string, socket syscall.RawConn) error {
 		l.paced = l.flow.AddSocket(socket)

@@ -58,11 +58,14 @@ type Pacer struct {
 	isPolling bool
 	pollTime  time.Time
 
+	disks diskTraffic
+	// freeTime is that of the last proof of a free link, and admissionTime that of the last write.
+	freeTime, admissionTime time.Time
+
 	bytesPerSecond float64
-	// deliveredBytes, the highest roundTrip and jitter, and isLinkFree have been seen since rateTime.
+	// deliveredBytes and the highest roundTrip and jitter have been seen since rateTime.
 	deliveredBytes    uint64
 	roundTrip, jitter time.Duration
-	isLinkFree        bool
 	rateTime          time.Time
 	windowBytes       int
 }
@@ -161,12 +164,16 @@ func (p *Pacer) updateStatus(c *Connection, status Status, now time.Time) {
 }
 
 func (p *Pacer) checkProbe(c *Connection, now time.Time) {
-	p.isLinkFree = p.isLinkFree || c.status.AcknowledgedBytes >= c.probeEndBytes && now.Sub(c.probeTime) < freeLinkTime
+	if c.status.AcknowledgedBytes >= c.probeEndBytes && now.Sub(c.probeTime) < freeLinkTime {
+		p.freeTime = now
+	}
 }
 
 // pollConnections reads every active connection, and resizes the window once per interval.
 func (p *Pacer) pollConnections(now time.Time) {
-	p.pollTime = now
+	if p.pollTime = now; !p.wasLinkFree(now) {
+		p.disks.pollBacklog()
+	}
 	p.activeConnections = slices.DeleteFunc(p.activeConnections, func(c *Connection) bool {
 		if !c.isWriting || now.Sub(c.writeTime) >= minPolledWriteTime {
 			p.updateStatus(c, c.readStatus(), now)
@@ -178,11 +185,11 @@ func (p *Pacer) pollConnections(now time.Time) {
 		p.bytesPerSecond = (p.bytesPerSecond + float64(p.deliveredBytes)/elapsed.Seconds()) / 2
 		windowTime := 2*p.roundTrip + queueTime + min(2*p.jitter, maxJitterTime)
 		leastBytes := max(minWindowBytes, p.windowBytes/2)
-		if p.isLinkFree {
+		if p.freeTime.After(p.rateTime) {
 			leastBytes = min(2*p.windowBytes, maxFreeWindowBytes)
 		}
 		p.windowBytes = max(leastBytes, int(p.bytesPerSecond*windowTime.Seconds()))
-		p.deliveredBytes, p.roundTrip, p.jitter, p.isLinkFree, p.rateTime = 0, 0, 0, false, now
+		p.deliveredBytes, p.roundTrip, p.jitter, p.rateTime = 0, 0, 0, now
 	}
 }
 
@@ -196,7 +203,7 @@ func (p *Pacer) hasRoom(now time.Time) bool {
 			usedBytes += c.status.OutstandingBytes
 		}
 	}
-	return usedBytes < p.windowBytes && writerCount < p.maxWriterCount
+	return usedBytes < p.windowBytes && writerCount < p.maxWriterCount && !p.mustYieldToDisks(now)
 }
 
 func (p *Pacer) admitWaiters() {
@@ -243,7 +250,7 @@ func (p *Pacer) admitWaiter(index int, now time.Time) {
 	if !c.isActive {
 		c.isActive, c.progressTime, p.activeConnections = true, now, append(p.activeConnections, c)
 	}
-	c.isWriting, c.writeTime, c.flow.writeTime = true, now, now
+	c.isWriting, c.writeTime, c.flow.writeTime, p.admissionTime = true, now, now, now
 	if c.flow.firstRoundBytes > 0 {
 		c.flow.firstRoundBytes = max(1, c.flow.firstRoundBytes-int64(c.writeBytes))
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"golang.org/x/sys/unix"
+
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -39,7 +41,8 @@ type Dialer struct {
 
 // NewDialer returns a Dialer. A nil logger selects the default one.
 func NewDialer(nodeTransport *transport.Transport, logger *slog.Logger) *Dialer {
-	d := &Dialer{transport: nodeTransport.WithProtocols(Protocol.ListNames()).WithUnsentLimit(maxUnsentBytes), logger: cmp.Or(logger, slog.Default())}
+	limitUnsent := transport.NewTCPOptionSetter(unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	d := &Dialer{transport: nodeTransport.WithProtocols(Protocol.ListNames()).WithSocketControl(limitUnsent), logger: cmp.Or(logger, slog.Default())}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d
 }

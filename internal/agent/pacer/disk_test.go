@@ -1,0 +1,46 @@
+package pacer
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestPrecopyYieldsToADiskBacklogAndKeepsItsMinimum(t *testing.T) {
+	simulate(t, func(t *testing.T, ctx context.Context, pacer *Pacer) {
+		for range 5 * polledDiskConnectionCount {
+			pacer.addDiskConnection(func() (int, bool) { return 0, true })
+		}
+		pacer.addDiskConnection(func() (int, bool) { return 2 * maxDiskBacklogBytes, true })
+		rates := (&simulatedLink{bytesPerSecond: gigabitRate}).runFlows(ctx, pacer.NewFlow(1<<40))
+		require.InEpsilon(t, chunkBytes/maxYieldTime.Seconds(), rates[0], 0.1)
+	})
+}
+
+func TestDiskBacklogOnAFreeLinkDoesNotSlowPrecopy(t *testing.T) {
+	simulate(t, func(t *testing.T, ctx context.Context, pacer *Pacer) {
+		pacer.addDiskConnection(func() (int, bool) { return 2 * maxDiskBacklogBytes, true })
+		link := &simulatedLink{bytesPerSecond: 400 * gigabitRate, roundTrip: 50 * time.Microsecond, receiverDelay: time.Microsecond}
+		require.Greater(t, link.runFlows(ctx, pacer.NewFlow(1<<40))[0], 0.9*chunkBytes/encryptionTime.Seconds())
+	})
+}
+
+func TestClosedDiskConnectionsAreForgotten(t *testing.T) {
+	pacer := New(1)
+	for range 1000 {
+		pacer.addDiskConnection(func() (int, bool) { return 0, false })
+	}
+	require.Len(t, pacer.disks.idle, 1)
+}
+
+func TestBacklogOmitsBytesThatWaitForTheStoreNode(t *testing.T) {
+	info := unix.TCPInfo{Notsent_bytes: 1 << 20, Bytes_sent: 5000, Bytes_acked: 1000, Snd_wnd: 4 << 20, Snd_mss: 1448}
+	require.Equal(t, 1<<20, getBacklogBytes(&info))
+	slow, unreachable := info, info
+	slow.Snd_wnd, unreachable.Last_ack_recv = 4000, 1000
+	require.Zero(t, getBacklogBytes(&slow))
+	require.Zero(t, getBacklogBytes(&unreachable))
+}
