@@ -62,8 +62,10 @@ type vm struct {
 	wait lifecycle.Wait
 	// placementDeadline is zero unless a move is waiting for a destination.
 	placementDeadline time.Time
-	restarts          restartBackoff
-	schedule          wave.VM
+	// configurationUnixNs is when one of its segments last changed in this term. repetitionUnixNs is when its host gets older changes, or zero.
+	configurationUnixNs, repetitionUnixNs int64
+	restarts                              restartBackoff
+	schedule                              wave.VM
 }
 
 func (v *vm) edit() *record.Vm { return writes.Edit(v.writes, v.Vm) }
@@ -268,9 +270,9 @@ func (v *vm) buildAssignment(permit grants.Permit, holder *record.Holder, source
 
 // requireSegmentUpdates gives h every configuration that has changed since its disk was created.
 func (c *Core) requireSegmentUpdates(v *vm, h *host) {
-	var changeCount uint64
+	var changeCount, tokenCount uint64
 	for _, d := range v.disks {
-		changeCount += d.GetChangeCount()
+		changeCount, tokenCount = changeCount+d.GetChangeCount(), tokenCount+min(d.GetChangeCount(), uint64(len(d.Segments)))
 	}
 	if changeCount == 0 {
 		return
@@ -279,6 +281,17 @@ func (c *Core) requireSegmentUpdates(v *vm, h *host) {
 	if k.IsSent() {
 		return
 	}
+	// Any earlier member also tells the host, so only a new change and a stalled disk are urgent.
+	if v.configurationUnixNs != c.clock.Now().UnixNano() && h.reports[v.Spec.Id].GetDiskStallReason() == "" {
+		if v.repetitionUnixNs == 0 {
+			v.repetitionUnixNs = c.storage.ReserveRepetition(int(tokenCount)).UnixNano()
+		}
+		if deadline := time.Unix(0, v.repetitionUnixNs); !c.clock.IsDeadlineReached(deadline) {
+			c.scheduleReconcile(v, deadline)
+			return
+		}
+	}
+	v.repetitionUnixNs = 0
 	k.MarkSent()
 	for _, d := range v.disks {
 		update := &nodepb.UpdateSegments{VmId: v.Spec.Id, DiskId: d.Id, Segments: c.storage.SignConfigurations(d.Disk, 2)}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+	"golang.org/x/time/rate"
 
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/writes"
@@ -115,6 +116,8 @@ type Manager struct {
 	// queuedStores have an outbox that is not empty.
 	queuedStores []*Store
 
+	repetitionLimit *rate.Limiter
+
 	healthCheckTime, waitLogTime time.Time
 	// loggedGroup is the last example of a waiting group. While it waits, no scan is needed for another.
 	loggedGroup *group
@@ -128,6 +131,7 @@ func New(config Config, stores []*record.Store) *Manager {
 		config: config, disks: map[uint64]*Disk{},
 		incarnations: map[uint64]*Store{}, surveys: map[uint64]*Survey{}, orphanDiskIDs: map[uint64]bool{},
 		unsharedGroups: map[*group]bool{}, sharedGroups: map[record.SegmentKey]*group{}, copysets: map[copysetKey]*copyset{},
+		repetitionLimit: rate.NewLimiter(repeatedTokensPerSecond, repeatedTokenBurst),
 		healthCheckTime: config.GetTime(), waitLogTime: config.GetTime(),
 	}
 	m.updateCells()

@@ -2,6 +2,7 @@ package segments
 
 import (
 	"fmt"
+	"time"
 
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
@@ -35,6 +36,16 @@ func (m *Manager) SignConfigurations(d *Disk, minVersion uint32) (tokens [][]byt
 		}
 	}
 	return tokens
+}
+
+// A new leader does not know which configurations a host has. Signing all that have ever changed would block
+// that of a large fleet for minutes, so those that are not new get about a tenth of its time.
+const repeatedTokensPerSecond, repeatedTokenBurst = 4000, 2000
+
+// ReserveRepetition returns when tokenCount configurations that a host probably has may be signed for it.
+func (m *Manager) ReserveRepetition(tokenCount int) time.Time {
+	now := m.config.GetTime()
+	return now.Add(m.repetitionLimit.ReserveN(now, min(tokenCount, repeatedTokenBurst)).DelayFrom(now))
 }
 
 func (m *Manager) verifyToken(token []byte, diskID uint64, index uint32) (*vdisk.SegmentConfig, error) {
