@@ -1,6 +1,13 @@
 package migration
 
-import "drainless/internal/handoff"
+import (
+	"time"
+
+	"drainless/internal/handoff"
+)
+
+// maxBarrierLateness is the time after a barrier from which acknowledgements wait for the store again.
+const maxBarrierLateness = 200 * time.Millisecond
 
 // acknowledgeChunks answers frameSync. Until the pause the answer waits for a recent echo
 // from the store, which holds back the source. The reader never waits for it, because
@@ -10,9 +17,12 @@ func (s *stream) acknowledgeChunks() error {
 	if incoming == nil {
 		return nil
 	}
-	if s.quorumWaitCtx.Err() != nil {
+	// The announcement of a barrier's pause confirms the quorum for the last rounds, which must not miss its time.
+	isBeforeBarrier := time.Since(s.barrierTime) < maxBarrierLateness
+	if s.quorumWaitCtx.Err() != nil || isBeforeBarrier && s.isBarrierConfirmed {
 		return s.sendChunkAck(incoming, nil)
 	}
+	s.isBarrierConfirmed = isBeforeBarrier
 	confirmed := incoming.ConfirmQuorum()
 	select {
 	case err := <-confirmed:

@@ -97,3 +97,21 @@ func TestAnnouncedPauseWaitsForTheStoreOnlyUntilItBegins(t *testing.T) {
 		require.Zero(t, time.Since(stopTime))
 	})
 }
+
+func TestLastRoundsBeforeABarrierUseTheEchoOfItsAnnouncement(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const lead = 2 * time.Second
+		link, incoming := connectStreams(t)
+		require.NoError(t, link.AnnouncePause(lead))
+		acknowledged := requestBlockedAck(t, link)
+		incoming.confirmed <- nil
+		require.NoError(t, <-acknowledged)
+		_, err := link.WaitForChunkAck()
+		require.NoError(t, err)
+
+		time.Sleep(lead)
+		acknowledged = requestBlockedAck(t, link)
+		incoming.confirmed <- nil
+		require.NoError(t, <-acknowledged)
+	})
+}

@@ -207,6 +207,6 @@ func (l *outgoingLink) SendState(state *handoff.Message, roundTrip time.Duration
 		return err
 	}
 	l.keepOpen()
-	l.startLossProbes(l.ctx, roundTrip, l.endpoint.config.Pauses.GetPauseCount())
+	l.startLossProbes(l.ctx, roundTrip)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/agent/priority"
 	"drainless/internal/rpc/frame"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/testing/virtualtime"
@@ -52,18 +53,24 @@ func TestLossProbesAreSentOnlyDuringALongPause(t *testing.T) {
 		pauseCount         int
 		expectedProbeCount int
 	}{
-		"short pause":     {9 * time.Millisecond, time.Millisecond, 1, 0},
-		"long pause":      {35 * time.Millisecond, time.Millisecond, 1, 3},
-		"long round trip": {90 * time.Millisecond, 20 * time.Millisecond, 1, 2},
-		"in doubt":        {time.Minute, time.Millisecond, 1, 30},
-		"many pauses":     {90 * time.Millisecond, time.Millisecond, 15, 2},
+		"short pause":         {9 * time.Millisecond, time.Millisecond, 1, 0},
+		"long pause":          {35 * time.Millisecond, time.Millisecond, 1, 3},
+		"long round trip":     {90 * time.Millisecond, 20 * time.Millisecond, 1, 2},
+		"in doubt":            {time.Minute, time.Millisecond, 1, 30},
+		"many pauses":         {90 * time.Millisecond, time.Millisecond, 15, 1},
+		"last of many pauses": {90 * time.Millisecond, time.Millisecond, 4, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), testCase.pause)
 				defer cancel()
 				conn := &recordingConn{}
-				new(Endpoint).newStream(conn).startLossProbes(ctx, testCase.roundTrip, testCase.pauseCount)
+				endpoint := &Endpoint{config: Config{Pauses: new(priority.Pauses)}}
+				time.AfterFunc(20*time.Millisecond, endpoint.config.Pauses.BeginPause())
+				for range testCase.pauseCount - 1 {
+					endpoint.config.Pauses.BeginPause()
+				}
+				endpoint.newStream(conn).startLossProbes(ctx, testCase.roundTrip)
 				time.Sleep(time.Hour)
 				require.Equal(t, testCase.expectedProbeCount, conn.countProbes(t))
 			})

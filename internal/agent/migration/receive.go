@@ -58,7 +58,11 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 			s.beginIncomingPause(0)
 			s.endQuorumWaits()
 		} else {
-			s.beginIncomingPause(time.Duration(payload[0]) * leadUnit)
+			lead := time.Duration(payload[0]) * leadUnit
+			s.beginIncomingPause(lead)
+			if lead > leadUnit {
+				s.barrierTime = time.Now().Add(lead)
+			}
 		}
 	case frameChunk:
 		s.loadChunk(payload)

@@ -17,16 +17,20 @@ const (
 // rollback, but once TCP has lost a retransmission too, it sends nothing for 200 ms. See journal/decisions/lost-packets.md.
 func (s *stream) scheduleCommitRepetition(commit *handoff.Message) {
 	s.isCommitUnanswered.Store(true)
-	delay := minCommitRepeatDelay
-	if s.endpoint.config.Pauses.GetPauseCount() >= maxProbeSlowdown {
-		delay *= 2 // These pauses are long for lack of CPU time, which a repetition also takes.
-	}
-	time.AfterFunc(max(delay, commitRepeatRoundTrips*time.Duration(s.roundTrip.Load())), func() {
+	repeatCommit := func() {
 		if s.isCommitUnanswered.Load() {
 			select {
 			case s.commitRepetitions <- commit:
 			default: // One is waiting already.
 			}
+		}
+	}
+	time.AfterFunc(max(minCommitRepeatDelay, commitRepeatRoundTrips*time.Duration(s.roundTrip.Load())), func() {
+		if s.endpoint.config.Pauses.IsStormOpen() {
+			// The other pauses are late too, for lack of CPU time, which a repetition also takes.
+			time.AfterFunc(stormProbeInterval+minProbeInterval-minCommitRepeatDelay, repeatCommit)
+		} else {
+			repeatCommit()
 		}
 	})
 }

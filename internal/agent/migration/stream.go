@@ -94,6 +94,9 @@ type stream struct {
 	unproven *unprovenConnection
 	// endPause is not nil while the incoming pause has priority. Only the reader uses it.
 	endPause func()
+	// barrierTime is that of a pause announced ahead, and isBarrierConfirmed is set by the next frameSync. Only the reader uses them.
+	barrierTime        time.Time
+	isBarrierConfirmed bool
 	// phaseEvent describes the attempt to Config.OnPhase, on its own stream only.
 	phaseEvent *PhaseEvent
 	// hasReachedReplay is set at the first Running. A Commit that its repetition has overtaken gets a second.

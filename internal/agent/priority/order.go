@@ -19,6 +19,9 @@ const (
 	minFenceDelay, fenceDelayRange = 200 * time.Millisecond, 600 * time.Millisecond
 )
 
+// IsStormOpen reports whether many pauses are open or announced.
+func (p *Pauses) IsStormOpen() bool { return p.GetPauseCount() >= minStormPauseCount }
+
 // ScheduleReplay runs replay on another goroutine, when no pause is open or after maxReplayDeferral.
 // It would otherwise run at the pauses' priority, and ahead of their messages.
 func (p *Pauses) ScheduleReplay(replay func()) {

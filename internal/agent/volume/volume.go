@@ -147,6 +147,7 @@ func (v *volume) serveDevice(isIntakeBlocked bool) error {
 		QueueCount:     queueCount,
 		QueueSize:      queueSize,
 		ScheduleReplay: config.ScheduleReplay,
+		IsHostBusy:     func() bool { return config.GetFenceDelay != nil && config.GetFenceDelay() > 0 },
 		Account:        config.BufferAccount,
 		ReadCredit:     &v.set.readCredit,
 		Log:            log[:logBytes],

@@ -47,6 +47,8 @@ type Config struct {
 	IntakeTimes []byte
 	// ScheduleReplay, if not nil, delays a replay of over maxImmediateReplayCount requests, and the new requests behind it.
 	ScheduleReplay func(replay func())
+	// IsHostBusy, if not nil, reports whether ScheduleReplay also delays a shorter replay.
+	IsHostBusy func() bool
 	// ExtraFeatures are offered beside Features.
 	ExtraFeatures uint64
 	// Log is at least GetLogBytes(QueueCount, QueueSize) bytes of memory that survives a

@@ -135,7 +135,7 @@ func (d *Device) Start(config StartConfig) error {
 	if r.session, err = d.config.Storage.Start(plan.mode, r.finishOperations); err != nil {
 		return fmt.Errorf("start of the storage session: %w", err)
 	}
-	isDeferred := d.config.ScheduleReplay != nil && plan.countReplays() > maxImmediateReplayCount
+	isDeferred := d.config.ScheduleReplay != nil && (plan.countReplays() > maxImmediateReplayCount || d.config.IsHostBusy != nil && d.config.IsHostBusy())
 	r.isReplayDeferred.Store(isDeferred)
 	if err := d.openRun(r, plan, config.Queues); err != nil {
 		r.session.Stop()

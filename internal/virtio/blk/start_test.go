@@ -262,3 +262,15 @@ func TestLongReplayAndTheRequestsBehindItWaitForTheirTurn(t *testing.T) {
 	f.storage.CompleteAll()
 	require.Zero(t, f.device.GetPendingCount())
 }
+
+func TestBusyHostDefersAStartWithoutReplays(t *testing.T) {
+	f := newStoppedFixture(t, blktest.GuestConfig{QueueCount: 1, QueueSize: 256, MaxDataBytes: blockBytes, Features: blk.Features})
+	var replay func()
+	f.config.ScheduleReplay, f.config.IsHostBusy = func(task func()) { replay = task }, func() bool { return true }
+	f.createDevice()
+	f.startDevice()
+	f.submitRead(0, 0, blockBytes)
+	require.Zero(t, f.device.GetPendingCount())
+	replay()
+	require.Equal(t, 1, f.device.GetPendingCount())
+}

@@ -1,6 +1,7 @@
 package precopy
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -10,10 +11,10 @@ import (
 const (
 	earlyRoundLead = 600 * time.Millisecond
 	lastRoundLead  = 160 * time.Millisecond
+	// A guest that would take many pages into its pause sends them twice more.
+	busyRoundLead = 32 * time.Millisecond
+	flushLead     = 4 * time.Millisecond
 )
-
-// busyRoundLeads are those of the further rounds of a guest that would take many pages into its pause.
-var busyRoundLeads = [...]time.Duration{32 * time.Millisecond, 8 * time.Millisecond}
 
 // waitForBarrier returns at pauseTime. Until then it keeps the dirty set small.
 func (c *Copier) waitForBarrier(ctx context.Context, pauseTime time.Time) error {
@@ -31,8 +32,15 @@ func (c *Copier) waitForBarrier(ctx context.Context, pauseTime time.Time) error 
 	if err := c.sendRoundAhead(ctx, pauseTime, lastRoundLead, 0); err != nil {
 		return err
 	}
-	for _, lead := range busyRoundLeads {
-		if err := c.sendRoundAhead(ctx, pauseTime, lead, negligibleBytes); err != nil {
+	if err := c.sendRoundAhead(ctx, pauseTime, busyRoundLead, negligibleBytes); err != nil {
+		return err
+	}
+	if err := c.idleUntil(ctx, pauseTime.Add(-flushLead)); err != nil {
+		return err
+	}
+	// An acknowledgement could wait behind the pauses that begin meanwhile.
+	if time.Until(pauseTime) > 0 && c.memory.GetRemainingBytes() > negligibleBytes {
+		if err := cmp.Or(c.memory.SendRound(ctx), c.stream.Flush()); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 // relistInterval is how long a raised guest may take to answer before its threads
 // are listed and raised again.
-const relistInterval = 5 * time.Millisecond
+const relistInterval = 15 * time.Millisecond
 
 // guestPriority is the scheduling class of a guest's threads.
 type guestPriority struct {
