@@ -136,7 +136,7 @@ func Encode(value Record) Change {
 	if err != nil {
 		panic(err) // Every string was validated by a protobuf decoder or by pki.
 	}
-	return Change{Key: value.GetKey(), Value: data}
+	return Change{Key: value.GetKey(), Value: compressValue(value, data)}
 }
 
 // Decode parses the value of key.
@@ -147,7 +147,10 @@ func Decode(key string, data []byte) (Record, error) {
 		return nil, fmt.Errorf("record %q has an unknown kind", key)
 	}
 	value := construct()
-	err := proto.Unmarshal(data, value)
+	data, err := decompressValue(data)
+	if err == nil {
+		err = proto.Unmarshal(data, value)
+	}
 	if err == nil {
 		err = validate(key, value)
 		dropUnknownOptions(value)
