@@ -38,7 +38,7 @@ var File_api_v1_operator_proto protoreflect.FileDescriptor
 
 const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xc4\x1f\n" +
+	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x15api/v1/snapshot.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xb6#\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12W\n" +
@@ -55,7 +55,13 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\vReleaseDisk\x12 .drainless.v1.ReleaseDiskRequest\x1a!.drainless.v1.ReleaseDiskResponse\x12K\n" +
 	"\vRecoverDisk\x12 .drainless.v1.RecoverDiskRequest\x1a\x1a.drainless.v1.RecoveryPlan\x12^\n" +
 	"\x0fListOrphanDisks\x12$.drainless.v1.ListOrphanDisksRequest\x1a%.drainless.v1.ListOrphanDisksResponse\x12?\n" +
-	"\tAdoptDisk\x12\x1e.drainless.v1.AdoptDiskRequest\x1a\x12.drainless.v1.Disk\x12;\n" +
+	"\tAdoptDisk\x12\x1e.drainless.v1.AdoptDiskRequest\x1a\x12.drainless.v1.Disk\x12M\n" +
+	"\x0eCreateSnapshot\x12#.drainless.v1.CreateSnapshotRequest\x1a\x16.drainless.v1.Snapshot\x12X\n" +
+	"\rListSnapshots\x12\".drainless.v1.ListSnapshotsRequest\x1a#.drainless.v1.ListSnapshotsResponse\x12[\n" +
+	"\x0eDeleteSnapshot\x12#.drainless.v1.DeleteSnapshotRequest\x1a$.drainless.v1.DeleteSnapshotResponse\x12X\n" +
+	"\rGrantSnapshot\x12\".drainless.v1.GrantSnapshotRequest\x1a#.drainless.v1.GrantSnapshotResponse\x12D\n" +
+	"\tCloneDisk\x12\x1e.drainless.v1.CloneDiskRequest\x1a\x17.drainless.v1.DiskClone\x12J\n" +
+	"\fGetDiskClone\x12!.drainless.v1.GetDiskCloneRequest\x1a\x17.drainless.v1.DiskClone\x12;\n" +
 	"\bCreateVm\x12\x1d.drainless.v1.CreateVmRequest\x1a\x10.drainless.v1.Vm\x12F\n" +
 	"\aListVms\x12\x1c.drainless.v1.ListVmsRequest\x1a\x1d.drainless.v1.ListVmsResponse\x125\n" +
 	"\x05GetVm\x12\x1a.drainless.v1.GetVmRequest\x1a\x10.drainless.v1.Vm\x12;\n" +
@@ -113,80 +119,91 @@ var file_api_v1_operator_proto_goTypes = []any{
 	(*RecoverDiskRequest)(nil),          // 10: drainless.v1.RecoverDiskRequest
 	(*ListOrphanDisksRequest)(nil),      // 11: drainless.v1.ListOrphanDisksRequest
 	(*AdoptDiskRequest)(nil),            // 12: drainless.v1.AdoptDiskRequest
-	(*CreateVmRequest)(nil),             // 13: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),              // 14: drainless.v1.ListVmsRequest
-	(*GetVmRequest)(nil),                // 15: drainless.v1.GetVmRequest
-	(*UpdateVmRequest)(nil),             // 16: drainless.v1.UpdateVmRequest
-	(*MigrateVmRequest)(nil),            // 17: drainless.v1.MigrateVmRequest
-	(*StopVmRequest)(nil),               // 18: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),              // 19: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),             // 20: drainless.v1.DeleteVmRequest
-	(*ControlGuestRequest)(nil),         // 21: drainless.v1.ControlGuestRequest
-	(*ListHostsRequest)(nil),            // 22: drainless.v1.ListHostsRequest
-	(*GetHostRequest)(nil),              // 23: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),          // 24: drainless.v1.CordonHostsRequest
-	(*UncordonHostsRequest)(nil),        // 25: drainless.v1.UncordonHostsRequest
-	(*DrainHostsRequest)(nil),           // 26: drainless.v1.DrainHostsRequest
-	(*GetDrainRequest)(nil),             // 27: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),      // 28: drainless.v1.ConfirmHostDownRequest
-	(*RemoveHostRequest)(nil),           // 29: drainless.v1.RemoveHostRequest
-	(*ApproveHostsRequest)(nil),         // 30: drainless.v1.ApproveHostsRequest
-	(*WaitForSafeHostsRequest)(nil),     // 31: drainless.v1.WaitForSafeHostsRequest
-	(*PlanWaveRequest)(nil),             // 32: drainless.v1.PlanWaveRequest
-	(*StartWaveRequest)(nil),            // 33: drainless.v1.StartWaveRequest
-	(*GetWaveRequest)(nil),              // 34: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),            // 35: drainless.v1.ListWavesRequest
-	(*ControlWaveRequest)(nil),          // 36: drainless.v1.ControlWaveRequest
-	(*ListWaveHostsRequest)(nil),        // 37: drainless.v1.ListWaveHostsRequest
-	(*ClaimWaveHostsRequest)(nil),       // 38: drainless.v1.ClaimWaveHostsRequest
-	(*ExchangeWaveNoticesRequest)(nil),  // 39: drainless.v1.ExchangeWaveNoticesRequest
-	(*AcknowledgePatchRequest)(nil),     // 40: drainless.v1.AcknowledgePatchRequest
-	(*ListMigrationsRequest)(nil),       // 41: drainless.v1.ListMigrationsRequest
-	(*GetMigrationRequest)(nil),         // 42: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),      // 43: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),     // 44: drainless.v1.ResolveMigrationRequest
-	(*ListStoresRequest)(nil),           // 45: drainless.v1.ListStoresRequest
-	(*AddStoreRequest)(nil),             // 46: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),          // 47: drainless.v1.RemoveStoreRequest
-	(*SetStoreMaintenanceRequest)(nil),  // 48: drainless.v1.SetStoreMaintenanceRequest
-	(*ConfirmStoreEmptyRequest)(nil),    // 49: drainless.v1.ConfirmStoreEmptyRequest
-	(*ConfirmStoreDownRequest)(nil),     // 50: drainless.v1.ConfirmStoreDownRequest
-	(*AbandonStoreRequest)(nil),         // 51: drainless.v1.AbandonStoreRequest
-	(*GetLeaderResponse)(nil),           // 52: drainless.v1.GetLeaderResponse
-	(*ClusterStatus)(nil),               // 53: drainless.v1.ClusterStatus
-	(*Reconciliation)(nil),              // 54: drainless.v1.Reconciliation
-	(*Disk)(nil),                        // 55: drainless.v1.Disk
-	(*ListDisksResponse)(nil),           // 56: drainless.v1.ListDisksResponse
-	(*DeleteDiskResponse)(nil),          // 57: drainless.v1.DeleteDiskResponse
-	(*GrantDiskResponse)(nil),           // 58: drainless.v1.GrantDiskResponse
-	(*RenewDiskGrantResponse)(nil),      // 59: drainless.v1.RenewDiskGrantResponse
-	(*ReleaseDiskResponse)(nil),         // 60: drainless.v1.ReleaseDiskResponse
-	(*RecoveryPlan)(nil),                // 61: drainless.v1.RecoveryPlan
-	(*ListOrphanDisksResponse)(nil),     // 62: drainless.v1.ListOrphanDisksResponse
-	(*Vm)(nil),                          // 63: drainless.v1.Vm
-	(*ListVmsResponse)(nil),             // 64: drainless.v1.ListVmsResponse
-	(*MigrateVmResponse)(nil),           // 65: drainless.v1.MigrateVmResponse
-	(*DeleteVmResponse)(nil),            // 66: drainless.v1.DeleteVmResponse
-	(*GuestStatus)(nil),                 // 67: drainless.v1.GuestStatus
-	(*ListHostsResponse)(nil),           // 68: drainless.v1.ListHostsResponse
-	(*Host)(nil),                        // 69: drainless.v1.Host
-	(*CordonHostsResponse)(nil),         // 70: drainless.v1.CordonHostsResponse
-	(*UncordonHostsResponse)(nil),       // 71: drainless.v1.UncordonHostsResponse
-	(*Drain)(nil),                       // 72: drainless.v1.Drain
-	(*RemoveHostResponse)(nil),          // 73: drainless.v1.RemoveHostResponse
-	(*ApproveHostsResponse)(nil),        // 74: drainless.v1.ApproveHostsResponse
-	(*WaitForSafeHostsResponse)(nil),    // 75: drainless.v1.WaitForSafeHostsResponse
-	(*WavePlan)(nil),                    // 76: drainless.v1.WavePlan
-	(*Wave)(nil),                        // 77: drainless.v1.Wave
-	(*ListWavesResponse)(nil),           // 78: drainless.v1.ListWavesResponse
-	(*ListWaveHostsResponse)(nil),       // 79: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsResponse)(nil),      // 80: drainless.v1.ClaimWaveHostsResponse
-	(*ExchangeWaveNoticesResponse)(nil), // 81: drainless.v1.ExchangeWaveNoticesResponse
-	(*AcknowledgePatchResponse)(nil),    // 82: drainless.v1.AcknowledgePatchResponse
-	(*ListMigrationsResponse)(nil),      // 83: drainless.v1.ListMigrationsResponse
-	(*Migration)(nil),                   // 84: drainless.v1.Migration
-	(*ListStoresResponse)(nil),          // 85: drainless.v1.ListStoresResponse
-	(*Store)(nil),                       // 86: drainless.v1.Store
+	(*CreateSnapshotRequest)(nil),       // 13: drainless.v1.CreateSnapshotRequest
+	(*ListSnapshotsRequest)(nil),        // 14: drainless.v1.ListSnapshotsRequest
+	(*DeleteSnapshotRequest)(nil),       // 15: drainless.v1.DeleteSnapshotRequest
+	(*GrantSnapshotRequest)(nil),        // 16: drainless.v1.GrantSnapshotRequest
+	(*CloneDiskRequest)(nil),            // 17: drainless.v1.CloneDiskRequest
+	(*GetDiskCloneRequest)(nil),         // 18: drainless.v1.GetDiskCloneRequest
+	(*CreateVmRequest)(nil),             // 19: drainless.v1.CreateVmRequest
+	(*ListVmsRequest)(nil),              // 20: drainless.v1.ListVmsRequest
+	(*GetVmRequest)(nil),                // 21: drainless.v1.GetVmRequest
+	(*UpdateVmRequest)(nil),             // 22: drainless.v1.UpdateVmRequest
+	(*MigrateVmRequest)(nil),            // 23: drainless.v1.MigrateVmRequest
+	(*StopVmRequest)(nil),               // 24: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),              // 25: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),             // 26: drainless.v1.DeleteVmRequest
+	(*ControlGuestRequest)(nil),         // 27: drainless.v1.ControlGuestRequest
+	(*ListHostsRequest)(nil),            // 28: drainless.v1.ListHostsRequest
+	(*GetHostRequest)(nil),              // 29: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),          // 30: drainless.v1.CordonHostsRequest
+	(*UncordonHostsRequest)(nil),        // 31: drainless.v1.UncordonHostsRequest
+	(*DrainHostsRequest)(nil),           // 32: drainless.v1.DrainHostsRequest
+	(*GetDrainRequest)(nil),             // 33: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),      // 34: drainless.v1.ConfirmHostDownRequest
+	(*RemoveHostRequest)(nil),           // 35: drainless.v1.RemoveHostRequest
+	(*ApproveHostsRequest)(nil),         // 36: drainless.v1.ApproveHostsRequest
+	(*WaitForSafeHostsRequest)(nil),     // 37: drainless.v1.WaitForSafeHostsRequest
+	(*PlanWaveRequest)(nil),             // 38: drainless.v1.PlanWaveRequest
+	(*StartWaveRequest)(nil),            // 39: drainless.v1.StartWaveRequest
+	(*GetWaveRequest)(nil),              // 40: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),            // 41: drainless.v1.ListWavesRequest
+	(*ControlWaveRequest)(nil),          // 42: drainless.v1.ControlWaveRequest
+	(*ListWaveHostsRequest)(nil),        // 43: drainless.v1.ListWaveHostsRequest
+	(*ClaimWaveHostsRequest)(nil),       // 44: drainless.v1.ClaimWaveHostsRequest
+	(*ExchangeWaveNoticesRequest)(nil),  // 45: drainless.v1.ExchangeWaveNoticesRequest
+	(*AcknowledgePatchRequest)(nil),     // 46: drainless.v1.AcknowledgePatchRequest
+	(*ListMigrationsRequest)(nil),       // 47: drainless.v1.ListMigrationsRequest
+	(*GetMigrationRequest)(nil),         // 48: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),      // 49: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),     // 50: drainless.v1.ResolveMigrationRequest
+	(*ListStoresRequest)(nil),           // 51: drainless.v1.ListStoresRequest
+	(*AddStoreRequest)(nil),             // 52: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),          // 53: drainless.v1.RemoveStoreRequest
+	(*SetStoreMaintenanceRequest)(nil),  // 54: drainless.v1.SetStoreMaintenanceRequest
+	(*ConfirmStoreEmptyRequest)(nil),    // 55: drainless.v1.ConfirmStoreEmptyRequest
+	(*ConfirmStoreDownRequest)(nil),     // 56: drainless.v1.ConfirmStoreDownRequest
+	(*AbandonStoreRequest)(nil),         // 57: drainless.v1.AbandonStoreRequest
+	(*GetLeaderResponse)(nil),           // 58: drainless.v1.GetLeaderResponse
+	(*ClusterStatus)(nil),               // 59: drainless.v1.ClusterStatus
+	(*Reconciliation)(nil),              // 60: drainless.v1.Reconciliation
+	(*Disk)(nil),                        // 61: drainless.v1.Disk
+	(*ListDisksResponse)(nil),           // 62: drainless.v1.ListDisksResponse
+	(*DeleteDiskResponse)(nil),          // 63: drainless.v1.DeleteDiskResponse
+	(*GrantDiskResponse)(nil),           // 64: drainless.v1.GrantDiskResponse
+	(*RenewDiskGrantResponse)(nil),      // 65: drainless.v1.RenewDiskGrantResponse
+	(*ReleaseDiskResponse)(nil),         // 66: drainless.v1.ReleaseDiskResponse
+	(*RecoveryPlan)(nil),                // 67: drainless.v1.RecoveryPlan
+	(*ListOrphanDisksResponse)(nil),     // 68: drainless.v1.ListOrphanDisksResponse
+	(*Snapshot)(nil),                    // 69: drainless.v1.Snapshot
+	(*ListSnapshotsResponse)(nil),       // 70: drainless.v1.ListSnapshotsResponse
+	(*DeleteSnapshotResponse)(nil),      // 71: drainless.v1.DeleteSnapshotResponse
+	(*GrantSnapshotResponse)(nil),       // 72: drainless.v1.GrantSnapshotResponse
+	(*DiskClone)(nil),                   // 73: drainless.v1.DiskClone
+	(*Vm)(nil),                          // 74: drainless.v1.Vm
+	(*ListVmsResponse)(nil),             // 75: drainless.v1.ListVmsResponse
+	(*MigrateVmResponse)(nil),           // 76: drainless.v1.MigrateVmResponse
+	(*DeleteVmResponse)(nil),            // 77: drainless.v1.DeleteVmResponse
+	(*GuestStatus)(nil),                 // 78: drainless.v1.GuestStatus
+	(*ListHostsResponse)(nil),           // 79: drainless.v1.ListHostsResponse
+	(*Host)(nil),                        // 80: drainless.v1.Host
+	(*CordonHostsResponse)(nil),         // 81: drainless.v1.CordonHostsResponse
+	(*UncordonHostsResponse)(nil),       // 82: drainless.v1.UncordonHostsResponse
+	(*Drain)(nil),                       // 83: drainless.v1.Drain
+	(*RemoveHostResponse)(nil),          // 84: drainless.v1.RemoveHostResponse
+	(*ApproveHostsResponse)(nil),        // 85: drainless.v1.ApproveHostsResponse
+	(*WaitForSafeHostsResponse)(nil),    // 86: drainless.v1.WaitForSafeHostsResponse
+	(*WavePlan)(nil),                    // 87: drainless.v1.WavePlan
+	(*Wave)(nil),                        // 88: drainless.v1.Wave
+	(*ListWavesResponse)(nil),           // 89: drainless.v1.ListWavesResponse
+	(*ListWaveHostsResponse)(nil),       // 90: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsResponse)(nil),      // 91: drainless.v1.ClaimWaveHostsResponse
+	(*ExchangeWaveNoticesResponse)(nil), // 92: drainless.v1.ExchangeWaveNoticesResponse
+	(*AcknowledgePatchResponse)(nil),    // 93: drainless.v1.AcknowledgePatchResponse
+	(*ListMigrationsResponse)(nil),      // 94: drainless.v1.ListMigrationsResponse
+	(*Migration)(nil),                   // 95: drainless.v1.Migration
+	(*ListStoresResponse)(nil),          // 96: drainless.v1.ListStoresResponse
+	(*Store)(nil),                       // 97: drainless.v1.Store
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
@@ -202,99 +219,111 @@ var file_api_v1_operator_proto_depIdxs = []int32{
 	10, // 10: drainless.v1.OperatorService.RecoverDisk:input_type -> drainless.v1.RecoverDiskRequest
 	11, // 11: drainless.v1.OperatorService.ListOrphanDisks:input_type -> drainless.v1.ListOrphanDisksRequest
 	12, // 12: drainless.v1.OperatorService.AdoptDisk:input_type -> drainless.v1.AdoptDiskRequest
-	13, // 13: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
-	14, // 14: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
-	15, // 15: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
-	16, // 16: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
-	17, // 17: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
-	18, // 18: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
-	19, // 19: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
-	20, // 20: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
-	21, // 21: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
-	22, // 22: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
-	23, // 23: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
-	24, // 24: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
-	25, // 25: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
-	26, // 26: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
-	27, // 27: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
-	28, // 28: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
-	29, // 29: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
-	30, // 30: drainless.v1.OperatorService.ApproveHosts:input_type -> drainless.v1.ApproveHostsRequest
-	31, // 31: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	32, // 32: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
-	33, // 33: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
-	34, // 34: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
-	35, // 35: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
-	36, // 36: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
-	37, // 37: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
-	38, // 38: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
-	39, // 39: drainless.v1.OperatorService.ExchangeWaveNotices:input_type -> drainless.v1.ExchangeWaveNoticesRequest
-	40, // 40: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
-	41, // 41: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	42, // 42: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	43, // 43: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	44, // 44: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	45, // 45: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	46, // 46: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	47, // 47: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	48, // 48: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
-	49, // 49: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
-	50, // 50: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
-	51, // 51: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
-	52, // 52: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	53, // 53: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	54, // 54: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
-	55, // 55: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	56, // 56: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	55, // 57: drainless.v1.OperatorService.UpdateDisk:output_type -> drainless.v1.Disk
-	57, // 58: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	58, // 59: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	59, // 60: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
-	60, // 61: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
-	61, // 62: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
-	62, // 63: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
-	55, // 64: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
-	63, // 65: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	64, // 66: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	63, // 67: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	63, // 68: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
-	65, // 69: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	63, // 70: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	63, // 71: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	66, // 72: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	67, // 73: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	68, // 74: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	69, // 75: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	70, // 76: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	71, // 77: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	72, // 78: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	72, // 79: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	69, // 80: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	73, // 81: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
-	74, // 82: drainless.v1.OperatorService.ApproveHosts:output_type -> drainless.v1.ApproveHostsResponse
-	75, // 83: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	76, // 84: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	77, // 85: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	77, // 86: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	78, // 87: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	77, // 88: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	79, // 89: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	80, // 90: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	81, // 91: drainless.v1.OperatorService.ExchangeWaveNotices:output_type -> drainless.v1.ExchangeWaveNoticesResponse
-	82, // 92: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	83, // 93: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	84, // 94: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	84, // 95: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	63, // 96: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	85, // 97: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	86, // 98: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	86, // 99: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	86, // 100: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
-	86, // 101: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
-	86, // 102: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
-	86, // 103: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
-	52, // [52:104] is the sub-list for method output_type
-	0,  // [0:52] is the sub-list for method input_type
+	13, // 13: drainless.v1.OperatorService.CreateSnapshot:input_type -> drainless.v1.CreateSnapshotRequest
+	14, // 14: drainless.v1.OperatorService.ListSnapshots:input_type -> drainless.v1.ListSnapshotsRequest
+	15, // 15: drainless.v1.OperatorService.DeleteSnapshot:input_type -> drainless.v1.DeleteSnapshotRequest
+	16, // 16: drainless.v1.OperatorService.GrantSnapshot:input_type -> drainless.v1.GrantSnapshotRequest
+	17, // 17: drainless.v1.OperatorService.CloneDisk:input_type -> drainless.v1.CloneDiskRequest
+	18, // 18: drainless.v1.OperatorService.GetDiskClone:input_type -> drainless.v1.GetDiskCloneRequest
+	19, // 19: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
+	20, // 20: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
+	21, // 21: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
+	22, // 22: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
+	23, // 23: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
+	24, // 24: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
+	25, // 25: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
+	26, // 26: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
+	27, // 27: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
+	28, // 28: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
+	29, // 29: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
+	30, // 30: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
+	31, // 31: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
+	32, // 32: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
+	33, // 33: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
+	34, // 34: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
+	35, // 35: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
+	36, // 36: drainless.v1.OperatorService.ApproveHosts:input_type -> drainless.v1.ApproveHostsRequest
+	37, // 37: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	38, // 38: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
+	39, // 39: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
+	40, // 40: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
+	41, // 41: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
+	42, // 42: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
+	43, // 43: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
+	44, // 44: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
+	45, // 45: drainless.v1.OperatorService.ExchangeWaveNotices:input_type -> drainless.v1.ExchangeWaveNoticesRequest
+	46, // 46: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	47, // 47: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	48, // 48: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	49, // 49: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	50, // 50: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	51, // 51: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	52, // 52: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	53, // 53: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	54, // 54: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
+	55, // 55: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
+	56, // 56: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
+	57, // 57: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
+	58, // 58: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	59, // 59: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	60, // 60: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
+	61, // 61: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	62, // 62: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	61, // 63: drainless.v1.OperatorService.UpdateDisk:output_type -> drainless.v1.Disk
+	63, // 64: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	64, // 65: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	65, // 66: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
+	66, // 67: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	67, // 68: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
+	68, // 69: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
+	61, // 70: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
+	69, // 71: drainless.v1.OperatorService.CreateSnapshot:output_type -> drainless.v1.Snapshot
+	70, // 72: drainless.v1.OperatorService.ListSnapshots:output_type -> drainless.v1.ListSnapshotsResponse
+	71, // 73: drainless.v1.OperatorService.DeleteSnapshot:output_type -> drainless.v1.DeleteSnapshotResponse
+	72, // 74: drainless.v1.OperatorService.GrantSnapshot:output_type -> drainless.v1.GrantSnapshotResponse
+	73, // 75: drainless.v1.OperatorService.CloneDisk:output_type -> drainless.v1.DiskClone
+	73, // 76: drainless.v1.OperatorService.GetDiskClone:output_type -> drainless.v1.DiskClone
+	74, // 77: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	75, // 78: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	74, // 79: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	74, // 80: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
+	76, // 81: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	74, // 82: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	74, // 83: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	77, // 84: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	78, // 85: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	79, // 86: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	80, // 87: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	81, // 88: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	82, // 89: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	83, // 90: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	83, // 91: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	80, // 92: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	84, // 93: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
+	85, // 94: drainless.v1.OperatorService.ApproveHosts:output_type -> drainless.v1.ApproveHostsResponse
+	86, // 95: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	87, // 96: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	88, // 97: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	88, // 98: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	89, // 99: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	88, // 100: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	90, // 101: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	91, // 102: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	92, // 103: drainless.v1.OperatorService.ExchangeWaveNotices:output_type -> drainless.v1.ExchangeWaveNoticesResponse
+	93, // 104: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	94, // 105: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	95, // 106: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	95, // 107: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	74, // 108: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	96, // 109: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	97, // 110: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	97, // 111: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	97, // 112: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
+	97, // 113: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
+	97, // 114: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
+	97, // 115: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
+	58, // [58:116] is the sub-list for method output_type
+	0,  // [0:58] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -309,6 +338,7 @@ func file_api_v1_operator_proto_init() {
 	file_api_v1_disk_proto_init()
 	file_api_v1_host_proto_init()
 	file_api_v1_migration_proto_init()
+	file_api_v1_snapshot_proto_init()
 	file_api_v1_store_proto_init()
 	file_api_v1_types_proto_init()
 	file_api_v1_vm_proto_init()

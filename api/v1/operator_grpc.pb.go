@@ -46,6 +46,12 @@ const (
 	OperatorService_RecoverDisk_FullMethodName         = "/drainless.v1.OperatorService/RecoverDisk"
 	OperatorService_ListOrphanDisks_FullMethodName     = "/drainless.v1.OperatorService/ListOrphanDisks"
 	OperatorService_AdoptDisk_FullMethodName           = "/drainless.v1.OperatorService/AdoptDisk"
+	OperatorService_CreateSnapshot_FullMethodName      = "/drainless.v1.OperatorService/CreateSnapshot"
+	OperatorService_ListSnapshots_FullMethodName       = "/drainless.v1.OperatorService/ListSnapshots"
+	OperatorService_DeleteSnapshot_FullMethodName      = "/drainless.v1.OperatorService/DeleteSnapshot"
+	OperatorService_GrantSnapshot_FullMethodName       = "/drainless.v1.OperatorService/GrantSnapshot"
+	OperatorService_CloneDisk_FullMethodName           = "/drainless.v1.OperatorService/CloneDisk"
+	OperatorService_GetDiskClone_FullMethodName        = "/drainless.v1.OperatorService/GetDiskClone"
 	OperatorService_CreateVm_FullMethodName            = "/drainless.v1.OperatorService/CreateVm"
 	OperatorService_ListVms_FullMethodName             = "/drainless.v1.OperatorService/ListVms"
 	OperatorService_GetVm_FullMethodName               = "/drainless.v1.OperatorService/GetVm"
@@ -113,6 +119,15 @@ type OperatorServiceClient interface {
 	ListOrphanDisks(ctx context.Context, in *ListOrphanDisksRequest, opts ...grpc.CallOption) (*ListOrphanDisksResponse, error)
 	// Gives an orphan disk a record.
 	AdoptDisk(ctx context.Context, in *AdoptDiskRequest, opts ...grpc.CallOption) (*Disk, error)
+	// Returns once a quorum of every segment has the snapshot.
+	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
+	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
+	DeleteSnapshot(ctx context.Context, in *DeleteSnapshotRequest, opts ...grpc.CallOption) (*DeleteSnapshotResponse, error)
+	// Lets the caller read one disk of a snapshot from the store nodes. It fences nothing.
+	GrantSnapshot(ctx context.Context, in *GrantSnapshotRequest, opts ...grpc.CallOption) (*GrantSnapshotResponse, error)
+	// Creates an incomplete disk, and starts the copy of a snapshot to it, which does not depend on the caller.
+	CloneDisk(ctx context.Context, in *CloneDiskRequest, opts ...grpc.CallOption) (*DiskClone, error)
+	GetDiskClone(ctx context.Context, in *GetDiskCloneRequest, opts ...grpc.CallOption) (*DiskClone, error)
 	// Concurrent calls share etcd transactions, so create many VMs with many calls at once.
 	CreateVm(ctx context.Context, in *CreateVmRequest, opts ...grpc.CallOption) (*Vm, error)
 	ListVms(ctx context.Context, in *ListVmsRequest, opts ...grpc.CallOption) (*ListVmsResponse, error)
@@ -305,6 +320,66 @@ func (c *operatorServiceClient) AdoptDisk(ctx context.Context, in *AdoptDiskRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Disk)
 	err := c.cc.Invoke(ctx, OperatorService_AdoptDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Snapshot)
+	err := c.cc.Invoke(ctx, OperatorService_CreateSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSnapshotsResponse)
+	err := c.cc.Invoke(ctx, OperatorService_ListSnapshots_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) DeleteSnapshot(ctx context.Context, in *DeleteSnapshotRequest, opts ...grpc.CallOption) (*DeleteSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteSnapshotResponse)
+	err := c.cc.Invoke(ctx, OperatorService_DeleteSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) GrantSnapshot(ctx context.Context, in *GrantSnapshotRequest, opts ...grpc.CallOption) (*GrantSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GrantSnapshotResponse)
+	err := c.cc.Invoke(ctx, OperatorService_GrantSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) CloneDisk(ctx context.Context, in *CloneDiskRequest, opts ...grpc.CallOption) (*DiskClone, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DiskClone)
+	err := c.cc.Invoke(ctx, OperatorService_CloneDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) GetDiskClone(ctx context.Context, in *GetDiskCloneRequest, opts ...grpc.CallOption) (*DiskClone, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DiskClone)
+	err := c.cc.Invoke(ctx, OperatorService_GetDiskClone_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -727,6 +802,15 @@ type OperatorServiceServer interface {
 	ListOrphanDisks(context.Context, *ListOrphanDisksRequest) (*ListOrphanDisksResponse, error)
 	// Gives an orphan disk a record.
 	AdoptDisk(context.Context, *AdoptDiskRequest) (*Disk, error)
+	// Returns once a quorum of every segment has the snapshot.
+	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error)
+	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
+	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
+	// Lets the caller read one disk of a snapshot from the store nodes. It fences nothing.
+	GrantSnapshot(context.Context, *GrantSnapshotRequest) (*GrantSnapshotResponse, error)
+	// Creates an incomplete disk, and starts the copy of a snapshot to it, which does not depend on the caller.
+	CloneDisk(context.Context, *CloneDiskRequest) (*DiskClone, error)
+	GetDiskClone(context.Context, *GetDiskCloneRequest) (*DiskClone, error)
 	// Concurrent calls share etcd transactions, so create many VMs with many calls at once.
 	CreateVm(context.Context, *CreateVmRequest) (*Vm, error)
 	ListVms(context.Context, *ListVmsRequest) (*ListVmsResponse, error)
@@ -833,6 +917,24 @@ func (UnimplementedOperatorServiceServer) ListOrphanDisks(context.Context, *List
 }
 func (UnimplementedOperatorServiceServer) AdoptDisk(context.Context, *AdoptDiskRequest) (*Disk, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdoptDisk not implemented")
+}
+func (UnimplementedOperatorServiceServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
+}
+func (UnimplementedOperatorServiceServer) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
+}
+func (UnimplementedOperatorServiceServer) DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteSnapshot not implemented")
+}
+func (UnimplementedOperatorServiceServer) GrantSnapshot(context.Context, *GrantSnapshotRequest) (*GrantSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GrantSnapshot not implemented")
+}
+func (UnimplementedOperatorServiceServer) CloneDisk(context.Context, *CloneDiskRequest) (*DiskClone, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloneDisk not implemented")
+}
+func (UnimplementedOperatorServiceServer) GetDiskClone(context.Context, *GetDiskCloneRequest) (*DiskClone, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetDiskClone not implemented")
 }
 func (UnimplementedOperatorServiceServer) CreateVm(context.Context, *CreateVmRequest) (*Vm, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateVm not implemented")
@@ -1202,6 +1304,114 @@ func _OperatorService_AdoptDisk_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).AdoptDisk(ctx, req.(*AdoptDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).CreateSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_CreateSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).CreateSnapshot(ctx, req.(*CreateSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSnapshotsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).ListSnapshots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_ListSnapshots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).ListSnapshots(ctx, req.(*ListSnapshotsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_DeleteSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).DeleteSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_DeleteSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).DeleteSnapshot(ctx, req.(*DeleteSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_GrantSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GrantSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).GrantSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_GrantSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).GrantSnapshot(ctx, req.(*GrantSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_CloneDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloneDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).CloneDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_CloneDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).CloneDisk(ctx, req.(*CloneDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_GetDiskClone_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetDiskCloneRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).GetDiskClone(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_GetDiskClone_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).GetDiskClone(ctx, req.(*GetDiskCloneRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1966,6 +2176,30 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AdoptDisk",
 			Handler:    _OperatorService_AdoptDisk_Handler,
+		},
+		{
+			MethodName: "CreateSnapshot",
+			Handler:    _OperatorService_CreateSnapshot_Handler,
+		},
+		{
+			MethodName: "ListSnapshots",
+			Handler:    _OperatorService_ListSnapshots_Handler,
+		},
+		{
+			MethodName: "DeleteSnapshot",
+			Handler:    _OperatorService_DeleteSnapshot_Handler,
+		},
+		{
+			MethodName: "GrantSnapshot",
+			Handler:    _OperatorService_GrantSnapshot_Handler,
+		},
+		{
+			MethodName: "CloneDisk",
+			Handler:    _OperatorService_CloneDisk_Handler,
+		},
+		{
+			MethodName: "GetDiskClone",
+			Handler:    _OperatorService_GetDiskClone_Handler,
 		},
 		{
 			MethodName: "CreateVm",

@@ -11,7 +11,7 @@ import (
 
 func newDiskCommand() *cobra.Command {
 	return NewGroupCommand("disk", "Manage replicated disks", newDiskCreateCommand(), newDiskListCommand(), newDiskDeleteCommand(),
-		newDiskImportCommand(), newDiskExportCommand(), newDiskRecoverCommand(), newDiskOrphansCommand(), newDiskAdoptCommand())
+		newDiskImportCommand(), newDiskExportCommand(), newDiskRestoreCommand(), newDiskCloneCommand(), newDiskRecoverCommand(), newDiskOrphansCommand(), newDiskAdoptCommand())
 }
 
 func newDiskCreateCommand() *cobra.Command {

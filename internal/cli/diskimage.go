@@ -91,14 +91,16 @@ func checkExistingDiskSize(command *cobra.Command, client *apiclient.Client, req
 }
 
 func newDiskExportCommand() *cobra.Command {
-	command, setRun := newOperatorCommand("export NAME FILE", "Write a disk that is not in use to a sparse raw image")
+	command, setRun := newOperatorCommand("export NAME FILE", "Write a disk that is not in use, or a snapshot, to a sparse raw image")
 	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
+	snapshot := bindSnapshotExportFlags(command)
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		path := arguments[1]
-		if err := checkReplaceableFile(path); err != nil {
+		if err := checkExportTarget(path, *overwrite); err != nil {
 			return err
-		} else if _, err := os.Lstat(path); err == nil && !*overwrite {
-			return FormatUsageError("%s exists; pass --overwrite to replace it", path)
+		}
+		if command.Flags().Changed("snapshot") || command.Flags().Changed("since") {
+			return snapshot.run(command, client, arguments[0], path, *overwrite)
 		}
 		return copyDisk(command, client, arguments[0], "Exported", nil, func(view *apiv1.Disk, disk *image.Disk, progress *image.Progress) error {
 			return exportToFile(command, view, disk, path, *overwrite, progress)

@@ -109,6 +109,7 @@ func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newClusterCommand(),
 		newDiskCommand(),
+		newSnapshotCommand(),
 		newVMCommand(),
 		newHostCommand(),
 		newWaveCommand(),

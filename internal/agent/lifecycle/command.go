@@ -24,6 +24,14 @@ func BindCommand(hostName string, command *nodepb.HostCommand, reply handoff.Rep
 				reply(answer)
 			})
 		}
+	case *nodepb.HostCommand_CutDisks:
+		return body.CutDisks.VmId, func(machine *handoff.Machine) {
+			if current, exists := machine.GetCopy().(*Instance); exists {
+				current.cutDisks(body.CutDisks, func(err error) { reply(handoff.NewReply(err)) })
+			} else {
+				reply(handoff.NewReply(fmt.Errorf("the VM is not running on %s", hostName)))
+			}
+		}
 	case *nodepb.HostCommand_Describe:
 		return body.Describe.VmId, func(machine *handoff.Machine) {
 			switch current, exists := machine.GetCopy().(*Instance); {

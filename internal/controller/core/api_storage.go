@@ -43,11 +43,15 @@ func (c *Core) DeleteDisk(request *apiv1.DeleteDiskRequest) (query Query[*apiv1.
 		if d.vm != nil {
 			return 0, apicall.NewStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
 		}
+		if err := c.Snapshots.CheckDiskDeletion(d.Id, d.Name); err != nil {
+			return 0, err
+		}
 		permit, err := d.ledger.Authorize(grants.ForDeletion)
 		if err != nil {
 			return 0, err
 		}
 		c.removeDisk(d, permit)
+		c.Snapshots.RemoveDisk(d.Id)
 		return d.Id, nil
 	})
 	if err != nil {

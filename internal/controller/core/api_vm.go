@@ -248,6 +248,11 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 			reason, remedy := c.explainStaleness(v)
 			return apicall.NewStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
 		}
+		for _, d := range v.disks {
+			if err := c.Snapshots.CheckDiskDeletion(d.Id, d.Name); err != nil && request.DeleteDisks {
+				return err
+			}
+		}
 		if !request.Force {
 			if _, err := v.grants.AuthorizeStop(request.DeleteDisks); err != nil {
 				return err

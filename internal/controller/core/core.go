@@ -160,7 +160,7 @@ func (c *Core) Settle() {
 	for {
 		c.writes.Flush()
 		if !c.Machines.ReconcileNext() && !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.grants.ReconcileNext() &&
-			!c.scheduler.ReconcileNext() {
+			!c.scheduler.ReconcileNext() && !c.Snapshots.ReconcileNext() {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/core/snapshots"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
@@ -23,6 +24,7 @@ type storageState struct {
 	disks       map[uint64]*disk
 	disksByName btree.Map[string, *disk]
 	grants      *grants.Manager
+	Snapshots   *snapshots.Manager
 }
 
 func newStorageState(diskCount int) storageState {
@@ -37,20 +39,26 @@ func (c *Core) loadStores(records []record.Record) {
 	}, record.Select[*record.Store](records))
 	resumeGrowth(c, records)
 	c.storeService = segments.NewService(c.storage, c.requests, func(s *segments.Store) { c.Machines.ApproveStore(s) })
+	c.Snapshots = loadSnapshots(c, records)
 }
 
 // ConnectStore answers the Hello that starts session.
 func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHello) {
 	c.noteNodeTerm(name, func() record.Record { return c.storage.GetOrAddStore(name).Store }, hello.HighestTerm)
 	c.storage.ConnectStore(name, uint64(session), hello)
+	c.Snapshots.ConnectStore(name, uint64(session))
 }
 
 // DisconnectStore ends the store's session.
-func (c *Core) DisconnectStore(name string) { c.storage.DisconnectStore(name) }
+func (c *Core) DisconnectStore(name string) {
+	c.storage.DisconnectStore(name)
+	c.Snapshots.DisconnectStore(name)
+}
 
 // HandleStoreHeartbeat applies a heartbeat of the store's current session.
 func (c *Core) HandleStoreHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat) {
 	c.storage.HandleHeartbeat(name, heartbeat)
+	c.Snapshots.HandleHeartbeat(name, heartbeat)
 }
 
 // storageEnvironment implements segments.Environment.

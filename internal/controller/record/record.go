@@ -117,6 +117,9 @@ var constructors = map[string]func() Record{
 	"archivecontent": func() Record { return &ArchiveContent{} },
 	"attempt":        func() Record { return &Attempt{} },
 	"controller":     func() Record { return &Controller{} },
+	"cuttombstone":   func() Record { return &CutTombstone{} },
+	"diskclone":      func() Record { return &DiskClone{} },
+	"snapshot":       func() Record { return &Snapshot{} },
 	"disk":           func() Record { return &Disk{} },
 	"feature":        func() Record { return &Feature{} },
 	"host":           func() Record { return &Host{} },
@@ -189,6 +192,10 @@ func validate(key string, value Record) error {
 	case *Vm:
 		if value.Spec == nil || value.IsActive && value.Owner == nil {
 			return errors.New("the VM has no spec, or is active without an owner")
+		}
+	case *Snapshot:
+		if len(value.Disks) == 0 {
+			return errors.New("the snapshot has no disk")
 		}
 	case *Attempt:
 		if value.Migration == nil {

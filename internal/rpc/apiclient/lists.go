@@ -20,6 +20,11 @@ func (c *Client) ListAllOrphanDisks(ctx context.Context, request *apiv1.ListOrph
 	return collectPages(ctx, c.ListOrphanDisks, request, (*apiv1.ListOrphanDisksResponse).GetDisks)
 }
 
+// ListAllSnapshots returns every page of ListSnapshots.
+func (c *Client) ListAllSnapshots(ctx context.Context, request *apiv1.ListSnapshotsRequest) ([]*apiv1.Snapshot, error) {
+	return collectPages(ctx, c.ListSnapshots, request, (*apiv1.ListSnapshotsResponse).GetSnapshots)
+}
+
 // ListAllVms returns every page of ListVms.
 func (c *Client) ListAllVms(ctx context.Context, request *apiv1.ListVmsRequest) ([]*apiv1.Vm, error) {
 	return collectPages(ctx, c.ListVms, request, (*apiv1.ListVmsResponse).GetVms)

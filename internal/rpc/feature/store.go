@@ -8,3 +8,6 @@ var JointConfigurations = Define("joint-configurations", pki.RoleStore, pki.Role
 
 // StripedDisks allows disks whose tokens have vdisk.SegmentConfig.StripeBytes.
 var StripedDisks = Define("striped-disks", pki.RoleStore, pki.RoleHost)
+
+// Snapshots allows cuts, the layers that they add to a store node's log, the tasks of store nodes, and their records.
+var Snapshots = Define("snapshots", pki.RoleStore, pki.RoleHost)

@@ -1133,6 +1133,7 @@ type HostCommand struct {
 	//	*HostCommand_SetNetworkPeers
 	//	*HostCommand_SetReleaseMark
 	//	*HostCommand_DomainAnswer
+	//	*HostCommand_CutDisks
 	Body isHostCommand_Body `protobuf_oneof:"body"`
 	// The leader's term, or zero from a release that sends none. A host refuses a
 	// command for a VM once it has had one of a higher term for that VM.
@@ -1342,6 +1343,15 @@ func (x *HostCommand) GetDomainAnswer() *DomainAnswer {
 	return nil
 }
 
+func (x *HostCommand) GetCutDisks() *CutDisks {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_CutDisks); ok {
+			return x.CutDisks
+		}
+	}
+	return nil
+}
+
 func (x *HostCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1438,6 +1448,10 @@ type HostCommand_DomainAnswer struct {
 	DomainAnswer *DomainAnswer `protobuf:"bytes,150,opt,name=domain_answer,json=domainAnswer,proto3,oneof"`
 }
 
+type HostCommand_CutDisks struct {
+	CutDisks *CutDisks `protobuf:"bytes,190,opt,name=cut_disks,json=cutDisks,proto3,oneof"`
+}
+
 func (*HostCommand_Start) isHostCommand_Body() {}
 
 func (*HostCommand_Stop) isHostCommand_Body() {}
@@ -1472,6 +1486,69 @@ func (*HostCommand_SetReleaseMark) isHostCommand_Body() {}
 
 func (*HostCommand_DomainAnswer) isHostCommand_Body() {}
 
+func (*HostCommand_CutDisks) isHostCommand_Body() {}
+
+// CutDisks takes one cut across disks of a running VM. The reply comes once a quorum of every segment has it.
+type CutDisks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	CutId         uint64                 `protobuf:"fixed64,2,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	DiskIds       []uint64               `protobuf:"fixed64,3,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutDisks) Reset() {
+	*x = CutDisks{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutDisks) ProtoMessage() {}
+
+func (x *CutDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutDisks.ProtoReflect.Descriptor instead.
+func (*CutDisks) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CutDisks) GetVmId() uint64 {
+	if x != nil {
+		return x.VmId
+	}
+	return 0
+}
+
+func (x *CutDisks) GetCutId() uint64 {
+	if x != nil {
+		return x.CutId
+	}
+	return 0
+}
+
+func (x *CutDisks) GetDiskIds() []uint64 {
+	if x != nil {
+		return x.DiskIds
+	}
+	return nil
+}
+
 // CheckHealth asks whether the host can run VMs. The reply comes within 30 s.
 type CheckHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1487,7 +1564,7 @@ type CheckHealth struct {
 
 func (x *CheckHealth) Reset() {
 	*x = CheckHealth{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1576,7 @@ func (x *CheckHealth) String() string {
 func (*CheckHealth) ProtoMessage() {}
 
 func (x *CheckHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1589,7 @@ func (x *CheckHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHealth.ProtoReflect.Descriptor instead.
 func (*CheckHealth) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckHealth) GetSpecs() []*v1.VmSpec {
@@ -1548,7 +1625,7 @@ type CheckBoot struct {
 
 func (x *CheckBoot) Reset() {
 	*x = CheckBoot{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1637,7 @@ func (x *CheckBoot) String() string {
 func (*CheckBoot) ProtoMessage() {}
 
 func (x *CheckBoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1650,7 @@ func (x *CheckBoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckBoot.ProtoReflect.Descriptor instead.
 func (*CheckBoot) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckBoot) GetBootId() uint64 {
@@ -1611,7 +1688,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1700,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1713,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Assignment) GetSpec() *v1.VmSpec {
@@ -1710,7 +1787,7 @@ type DiskAssignment struct {
 
 func (x *DiskAssignment) Reset() {
 	*x = DiskAssignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1799,7 @@ func (x *DiskAssignment) String() string {
 func (*DiskAssignment) ProtoMessage() {}
 
 func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1812,7 @@ func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAssignment.ProtoReflect.Descriptor instead.
 func (*DiskAssignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiskAssignment) GetGrant() []byte {
@@ -1793,7 +1870,7 @@ type StartCopy struct {
 
 func (x *StartCopy) Reset() {
 	*x = StartCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1882,7 @@ func (x *StartCopy) String() string {
 func (*StartCopy) ProtoMessage() {}
 
 func (x *StartCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1895,7 @@ func (x *StartCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCopy.ProtoReflect.Descriptor instead.
 func (*StartCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StartCopy) GetAssignment() *Assignment {
@@ -1848,7 +1925,7 @@ type EndedGrants struct {
 
 func (x *EndedGrants) Reset() {
 	*x = EndedGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1937,7 @@ func (x *EndedGrants) String() string {
 func (*EndedGrants) ProtoMessage() {}
 
 func (x *EndedGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1950,7 @@ func (x *EndedGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedGrants.ProtoReflect.Descriptor instead.
 func (*EndedGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndedGrants) GetHost() string {
@@ -1913,7 +1990,7 @@ type StopCopy struct {
 
 func (x *StopCopy) Reset() {
 	*x = StopCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2002,7 @@ func (x *StopCopy) String() string {
 func (*StopCopy) ProtoMessage() {}
 
 func (x *StopCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2015,7 @@ func (x *StopCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCopy.ProtoReflect.Descriptor instead.
 func (*StopCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StopCopy) GetVmId() uint64 {
@@ -1984,7 +2061,7 @@ type RevokeGrants struct {
 
 func (x *RevokeGrants) Reset() {
 	*x = RevokeGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2073,7 @@ func (x *RevokeGrants) String() string {
 func (*RevokeGrants) ProtoMessage() {}
 
 func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2086,7 @@ func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeGrants.ProtoReflect.Descriptor instead.
 func (*RevokeGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeGrants) GetVmId() uint64 {
@@ -2048,7 +2125,7 @@ type StartAttempt struct {
 
 func (x *StartAttempt) Reset() {
 	*x = StartAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2137,7 @@ func (x *StartAttempt) String() string {
 func (*StartAttempt) ProtoMessage() {}
 
 func (x *StartAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2150,7 @@ func (x *StartAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartAttempt.ProtoReflect.Descriptor instead.
 func (*StartAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StartAttempt) GetAssignment() *Assignment {
@@ -2115,7 +2192,7 @@ type CancelAttempt struct {
 
 func (x *CancelAttempt) Reset() {
 	*x = CancelAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2204,7 @@ func (x *CancelAttempt) String() string {
 func (*CancelAttempt) ProtoMessage() {}
 
 func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2217,7 @@ func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAttempt.ProtoReflect.Descriptor instead.
 func (*CancelAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelAttempt) GetVmId() uint64 {
@@ -2171,7 +2248,7 @@ type ReleaseBarrier struct {
 
 func (x *ReleaseBarrier) Reset() {
 	*x = ReleaseBarrier{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2260,7 @@ func (x *ReleaseBarrier) String() string {
 func (*ReleaseBarrier) ProtoMessage() {}
 
 func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2273,7 @@ func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBarrier.ProtoReflect.Descriptor instead.
 func (*ReleaseBarrier) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
@@ -2230,7 +2307,7 @@ type AcknowledgeResult struct {
 
 func (x *AcknowledgeResult) Reset() {
 	*x = AcknowledgeResult{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2319,7 @@ func (x *AcknowledgeResult) String() string {
 func (*AcknowledgeResult) ProtoMessage() {}
 
 func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2332,7 @@ func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResult.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResult) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcknowledgeResult) GetVmId() uint64 {
@@ -2284,7 +2361,7 @@ type UpdateSegments struct {
 
 func (x *UpdateSegments) Reset() {
 	*x = UpdateSegments{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2373,7 @@ func (x *UpdateSegments) String() string {
 func (*UpdateSegments) ProtoMessage() {}
 
 func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2386,7 @@ func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSegments.ProtoReflect.Descriptor instead.
 func (*UpdateSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateSegments) GetVmId() uint64 {
@@ -2347,7 +2424,7 @@ type ControlCopy struct {
 
 func (x *ControlCopy) Reset() {
 	*x = ControlCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2436,7 @@ func (x *ControlCopy) String() string {
 func (*ControlCopy) ProtoMessage() {}
 
 func (x *ControlCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2449,7 @@ func (x *ControlCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCopy.ProtoReflect.Descriptor instead.
 func (*ControlCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{23}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ControlCopy) GetVmId() uint64 {
@@ -2421,7 +2498,7 @@ type DescribeCopy struct {
 
 func (x *DescribeCopy) Reset() {
 	*x = DescribeCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2510,7 @@ func (x *DescribeCopy) String() string {
 func (*DescribeCopy) ProtoMessage() {}
 
 func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2523,7 @@ func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
 func (*DescribeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{24}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DescribeCopy) GetVmId() uint64 {
@@ -2479,7 +2556,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2568,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2581,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{25}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommandReply) GetIsShutdownScheduled() bool {
@@ -2573,7 +2650,7 @@ type WatchQemuSupport struct {
 
 func (x *WatchQemuSupport) Reset() {
 	*x = WatchQemuSupport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2662,7 @@ func (x *WatchQemuSupport) String() string {
 func (*WatchQemuSupport) ProtoMessage() {}
 
 func (x *WatchQemuSupport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2675,7 @@ func (x *WatchQemuSupport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchQemuSupport.ProtoReflect.Descriptor instead.
 func (*WatchQemuSupport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{26}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{27}
 }
 
 // LibvirtReport is what a host knows of its libvirt. It is empty without one.
@@ -2617,7 +2694,7 @@ type LibvirtReport struct {
 
 func (x *LibvirtReport) Reset() {
 	*x = LibvirtReport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2706,7 @@ func (x *LibvirtReport) String() string {
 func (*LibvirtReport) ProtoMessage() {}
 
 func (x *LibvirtReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2719,7 @@ func (x *LibvirtReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LibvirtReport.ProtoReflect.Descriptor instead.
 func (*LibvirtReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{27}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LibvirtReport) GetIsEnabled() bool {
@@ -2690,7 +2767,7 @@ type DomainRequest struct {
 
 func (x *DomainRequest) Reset() {
 	*x = DomainRequest{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2779,7 @@ func (x *DomainRequest) String() string {
 func (*DomainRequest) ProtoMessage() {}
 
 func (x *DomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2792,7 @@ func (x *DomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainRequest.ProtoReflect.Descriptor instead.
 func (*DomainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{28}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DomainRequest) GetRequestId() uint64 {
@@ -2760,7 +2837,7 @@ type DomainAnswer struct {
 
 func (x *DomainAnswer) Reset() {
 	*x = DomainAnswer{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2849,7 @@ func (x *DomainAnswer) String() string {
 func (*DomainAnswer) ProtoMessage() {}
 
 func (x *DomainAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2862,7 @@ func (x *DomainAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainAnswer.ProtoReflect.Descriptor instead.
 func (*DomainAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{29}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DomainAnswer) GetRequestId() uint64 {
@@ -2827,7 +2904,7 @@ type ConfigureDisks struct {
 
 func (x *ConfigureDisks) Reset() {
 	*x = ConfigureDisks{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2916,7 @@ func (x *ConfigureDisks) String() string {
 func (*ConfigureDisks) ProtoMessage() {}
 
 func (x *ConfigureDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2929,7 @@ func (x *ConfigureDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureDisks.ProtoReflect.Descriptor instead.
 func (*ConfigureDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{30}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ConfigureDisks) GetVmId() uint64 {
@@ -2880,7 +2957,7 @@ type DiskSettings struct {
 
 func (x *DiskSettings) Reset() {
 	*x = DiskSettings{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2969,7 @@ func (x *DiskSettings) String() string {
 func (*DiskSettings) ProtoMessage() {}
 
 func (x *DiskSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +2982,7 @@ func (x *DiskSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSettings.ProtoReflect.Descriptor instead.
 func (*DiskSettings) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{31}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DiskSettings) GetSpec() *v1.DiskSpec {
@@ -3016,7 +3093,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
 	"diskImpact\x12!\n" +
-	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\xff\t\n" +
+	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\xb7\n" +
+	"\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -3038,11 +3116,16 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x12watch_qemu_support\x18n \x01(\v2\x1e.drainless.v1.WatchQemuSupportH\x00R\x10watchQemuSupport\x12H\n" +
 	"\x11set_network_peers\x18P \x01(\v2\x1a.drainless.v1.NetworkPeersH\x00R\x0fsetNetworkPeers\x12E\n" +
 	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12B\n" +
-	"\rdomain_answer\x18\x96\x01 \x01(\v2\x1a.drainless.v1.DomainAnswerH\x00R\fdomainAnswer\x12\x12\n" +
+	"\rdomain_answer\x18\x96\x01 \x01(\v2\x1a.drainless.v1.DomainAnswerH\x00R\fdomainAnswer\x126\n" +
+	"\tcut_disks\x18\xbe\x01 \x01(\v2\x16.drainless.v1.CutDisksH\x00R\bcutDisks\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12+\n" +
 	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigestB\x06\n" +
-	"\x04body\"\x9f\x01\n" +
+	"\x04body\"Q\n" +
+	"\bCutDisks\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12\x15\n" +
+	"\x06cut_id\x18\x02 \x01(\x06R\x05cutId\x12\x19\n" +
+	"\bdisk_ids\x18\x03 \x03(\x06R\adiskIds\"\x9f\x01\n" +
 	"\vCheckHealth\x12*\n" +
 	"\x05specs\x18\x01 \x03(\v2\x14.drainless.v1.VmSpecR\x05specs\x12H\n" +
 	"\x11previous_networks\x18P \x03(\v2\x1b.drainless.v1.NetworkStatusR\x10previousNetworks\x12\x1a\n" +
@@ -3184,7 +3267,7 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),             // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),        // 1: drainless.v1.HostMessage
@@ -3197,109 +3280,111 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(*HostHeartbeat)(nil),      // 8: drainless.v1.HostHeartbeat
 	(*CopyReport)(nil),         // 9: drainless.v1.CopyReport
 	(*HostCommand)(nil),        // 10: drainless.v1.HostCommand
-	(*CheckHealth)(nil),        // 11: drainless.v1.CheckHealth
-	(*CheckBoot)(nil),          // 12: drainless.v1.CheckBoot
-	(*Assignment)(nil),         // 13: drainless.v1.Assignment
-	(*DiskAssignment)(nil),     // 14: drainless.v1.DiskAssignment
-	(*StartCopy)(nil),          // 15: drainless.v1.StartCopy
-	(*EndedGrants)(nil),        // 16: drainless.v1.EndedGrants
-	(*StopCopy)(nil),           // 17: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),       // 18: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),       // 19: drainless.v1.StartAttempt
-	(*CancelAttempt)(nil),      // 20: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),     // 21: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil),  // 22: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),     // 23: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),        // 24: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),       // 25: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),       // 26: drainless.v1.CommandReply
-	(*WatchQemuSupport)(nil),   // 27: drainless.v1.WatchQemuSupport
-	(*LibvirtReport)(nil),      // 28: drainless.v1.LibvirtReport
-	(*DomainRequest)(nil),      // 29: drainless.v1.DomainRequest
-	(*DomainAnswer)(nil),       // 30: drainless.v1.DomainAnswer
-	(*ConfigureDisks)(nil),     // 31: drainless.v1.ConfigureDisks
-	(*DiskSettings)(nil),       // 32: drainless.v1.DiskSettings
-	nil,                        // 33: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),   // 34: drainless.v1.AttemptResult
-	(*v1.QemuSupport)(nil),     // 35: drainless.v1.QemuSupport
-	(*v1.NetworkStatus)(nil),   // 36: drainless.v1.NetworkStatus
-	(*Origin)(nil),             // 37: drainless.v1.Origin
-	(v1.HandoffPhase)(0),       // 38: drainless.v1.HandoffPhase
-	(*v1.PrecopyProgress)(nil), // 39: drainless.v1.PrecopyProgress
-	(v1.GuestState)(0),         // 40: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),      // 41: drainless.v1.DiskImpact
-	(*LogPosition)(nil),        // 42: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),          // 43: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil),  // 44: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),        // 45: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),     // 46: drainless.v1.GuestStatus
-	(*v1.DiskSpec)(nil),        // 47: drainless.v1.DiskSpec
+	(*CutDisks)(nil),           // 11: drainless.v1.CutDisks
+	(*CheckHealth)(nil),        // 12: drainless.v1.CheckHealth
+	(*CheckBoot)(nil),          // 13: drainless.v1.CheckBoot
+	(*Assignment)(nil),         // 14: drainless.v1.Assignment
+	(*DiskAssignment)(nil),     // 15: drainless.v1.DiskAssignment
+	(*StartCopy)(nil),          // 16: drainless.v1.StartCopy
+	(*EndedGrants)(nil),        // 17: drainless.v1.EndedGrants
+	(*StopCopy)(nil),           // 18: drainless.v1.StopCopy
+	(*RevokeGrants)(nil),       // 19: drainless.v1.RevokeGrants
+	(*StartAttempt)(nil),       // 20: drainless.v1.StartAttempt
+	(*CancelAttempt)(nil),      // 21: drainless.v1.CancelAttempt
+	(*ReleaseBarrier)(nil),     // 22: drainless.v1.ReleaseBarrier
+	(*AcknowledgeResult)(nil),  // 23: drainless.v1.AcknowledgeResult
+	(*UpdateSegments)(nil),     // 24: drainless.v1.UpdateSegments
+	(*ControlCopy)(nil),        // 25: drainless.v1.ControlCopy
+	(*DescribeCopy)(nil),       // 26: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),       // 27: drainless.v1.CommandReply
+	(*WatchQemuSupport)(nil),   // 28: drainless.v1.WatchQemuSupport
+	(*LibvirtReport)(nil),      // 29: drainless.v1.LibvirtReport
+	(*DomainRequest)(nil),      // 30: drainless.v1.DomainRequest
+	(*DomainAnswer)(nil),       // 31: drainless.v1.DomainAnswer
+	(*ConfigureDisks)(nil),     // 32: drainless.v1.ConfigureDisks
+	(*DiskSettings)(nil),       // 33: drainless.v1.DiskSettings
+	nil,                        // 34: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),   // 35: drainless.v1.AttemptResult
+	(*v1.QemuSupport)(nil),     // 36: drainless.v1.QemuSupport
+	(*v1.NetworkStatus)(nil),   // 37: drainless.v1.NetworkStatus
+	(*Origin)(nil),             // 38: drainless.v1.Origin
+	(v1.HandoffPhase)(0),       // 39: drainless.v1.HandoffPhase
+	(*v1.PrecopyProgress)(nil), // 40: drainless.v1.PrecopyProgress
+	(v1.GuestState)(0),         // 41: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),      // 42: drainless.v1.DiskImpact
+	(*LogPosition)(nil),        // 43: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),          // 44: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil),  // 45: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),        // 46: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),     // 47: drainless.v1.GuestStatus
+	(*v1.DiskSpec)(nil),        // 48: drainless.v1.DiskSpec
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
 	8,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
 	9,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	34, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	26, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	35, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
+	35, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	27, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
+	36, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
 	5,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
 	3,  // 7: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
-	28, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
-	29, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
-	33, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	35, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
-	36, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	29, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
+	30, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
+	34, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	36, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
+	37, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
 	9,  // 13: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	34, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	37, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	35, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	38, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
 	4,  // 16: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
 	3,  // 17: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
-	28, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
-	36, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	29, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
+	37, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
 	7,  // 20: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
 	0,  // 21: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	38, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	39, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
-	40, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	41, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	15, // 26: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	17, // 27: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	18, // 28: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	19, // 29: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	20, // 30: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	21, // 31: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	22, // 32: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	23, // 33: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	24, // 34: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	25, // 35: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	11, // 36: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	12, // 37: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	31, // 38: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
-	27, // 39: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	39, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	40, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
+	41, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	42, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	16, // 26: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	18, // 27: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	19, // 28: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	20, // 29: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	21, // 30: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	22, // 31: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	23, // 32: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	24, // 33: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	25, // 34: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	26, // 35: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	12, // 36: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	13, // 37: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	32, // 38: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
+	28, // 39: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
 	6,  // 40: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
 	3,  // 41: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	30, // 42: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
-	42, // 43: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	43, // 44: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	36, // 45: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	43, // 46: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	14, // 47: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	16, // 48: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	13, // 49: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	13, // 50: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	44, // 51: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	45, // 52: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	46, // 53: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	13, // 54: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	32, // 55: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
-	47, // 56: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
-	1,  // 57: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 58: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	58, // [58:59] is the sub-list for method output_type
-	57, // [57:58] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	31, // 42: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
+	11, // 43: drainless.v1.HostCommand.cut_disks:type_name -> drainless.v1.CutDisks
+	43, // 44: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	44, // 45: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	37, // 46: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	44, // 47: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	15, // 48: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	17, // 49: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	14, // 50: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	14, // 51: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	45, // 52: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	46, // 53: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	47, // 54: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	14, // 55: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	33, // 56: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
+	48, // 57: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
+	1,  // 58: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 59: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	59, // [59:60] is the sub-list for method output_type
+	58, // [58:59] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -3338,6 +3423,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_SetNetworkPeers)(nil),
 		(*HostCommand_SetReleaseMark)(nil),
 		(*HostCommand_DomainAnswer)(nil),
+		(*HostCommand_CutDisks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3345,7 +3431,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

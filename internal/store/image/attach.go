@@ -57,7 +57,7 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 	if err := attachment.ImportPreviousStates(grant); err != nil {
 		slog.Warn("ignoring the previous store state", "error", err)
 	}
-	go watchQuorum(ctx, attachment, fail)
+	go watchQuorum(ctx, attachment.GetStall, fail)
 	registered := make(chan error, 1)
 	attachment.Register(func(_ client.Registration, err error) { registered <- err })
 	select {
@@ -83,16 +83,18 @@ func Attach(ctx context.Context, storePool *pool.Pool, grant *apiv1.GrantDiskRes
 }
 
 func (d *Disk) startSession() (err error) {
-	d.session, err = d.attachment.Start(vdisk.StartRecovery, func(finished []*vdisk.Request) {
-		for _, request := range finished {
-			close(request.Owner.(chan struct{}))
-		}
-	})
+	d.session, err = d.attachment.Start(vdisk.StartRecovery, signalCompletions)
 	if err != nil {
 		return err
 	}
 	d.session.EndReplay()
 	return d.wait(d.held)
+}
+
+func signalCompletions(finished []*vdisk.Request) {
+	for _, request := range finished {
+		close(request.Owner.(chan struct{}))
+	}
 }
 
 // SetIncomplete sets, and later removes, the mark of vdisk.IncompleteStartCount, which outlasts the controller's records.
@@ -116,9 +118,9 @@ func (d *Disk) Stop() {
 func (d *Disk) ExportState() []byte { return d.attachment.ExportState() }
 
 // watchQuorum fails a copy that would otherwise wait for the store without limit.
-func watchQuorum(ctx context.Context, attachment *client.Attachment, fail context.CancelCauseFunc) {
+func watchQuorum(ctx context.Context, getStall func() (client.Stall, time.Duration), fail context.CancelCauseFunc) {
 	for clock.Sleep(ctx, time.Second) == nil {
-		switch stall, duration := attachment.GetStall(); {
+		switch stall, duration := getStall(); {
 		case stall.Reason == client.StallDenied:
 			fail(fmt.Errorf("the store refuses the disk: %s", stall.Detail))
 		case duration >= quorumTimeout:
@@ -140,11 +142,16 @@ func (d *Disk) settle() error {
 }
 
 func (d *Disk) wait(done <-chan struct{}) error {
+	_, err := receiveValue(d.ctx, done)
+	return err
+}
+
+func receiveValue[T any](ctx context.Context, values <-chan T) (value T, err error) {
 	select {
-	case <-done:
-		return nil
-	case <-d.ctx.Done():
-		return context.Cause(d.ctx)
+	case value = <-values:
+		return value, nil
+	case <-ctx.Done():
+		return value, context.Cause(ctx)
 	}
 }
 

@@ -47,6 +47,11 @@ func (p *Pool) Attach(config client.Config) (*client.Attachment, error) {
 	return p.client.Attach(config)
 }
 
+// OpenSnapshot is client.Client.OpenSnapshot.
+func (p *Pool) OpenSnapshot(grant []byte, segments [][]byte, complete vdisk.Completer) (*client.SnapshotReader, error) {
+	return p.client.OpenSnapshot(grant, segments, complete)
+}
+
 // ProbeSegments is client.Client.ProbeSegments.
 func (p *Pool) ProbeSegments(tokens [][]byte, done func(error)) error {
 	return p.client.ProbeSegments(tokens, done)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/wire"
 )
@@ -34,7 +35,9 @@ type Connection struct {
 	node *Node
 	role Role
 	name string
-	wake func()
+	// holder is the vdisk.Grant.Host of the grants that the other side may use.
+	holder string
+	wake   func()
 
 	// queuedBytes is the memory of the queues, and readingBytes that of the
 	// replies whose ReadJob has not finished.
@@ -78,7 +81,11 @@ var handlerPool = sync.Pool{New: func() any { return &handler{} }}
 // Accept returns the state of a new incoming connection. wake announces that
 // Collect has replies; like the functions of Config it must not block.
 func (n *Node) Accept(role Role, name string, wake func()) *Connection {
-	return &Connection{node: n, role: role, name: name, wake: wake, isClosed: new(atomic.Bool)}
+	holder := name
+	if role == RoleStore {
+		holder = vdisk.GetOperatorHolder(vdisk.GetWorkerName(name))
+	}
+	return &Connection{node: n, role: role, name: name, holder: holder, wake: wake, isClosed: new(atomic.Bool)}
 }
 
 // Handle processes requests in any order, from any number of goroutines, and
@@ -105,13 +112,13 @@ func (h *handler) handleRequest(request *wire.Message) {
 	case request.Kind == wire.KindPing:
 		reply := h.addReply(request, wire.StatusOK, nil, 0)
 		reply.Blocks, reply.Data, request.Data = request.Blocks.Retain(), request.Data.Detach(), nil
-	case request.Kind.IsFromHost() != (h.role == RoleHost):
+	case h.role == RoleHost && !request.Kind.IsFromHost():
 		h.denyRequest(request, fmt.Errorf("the role of node %q may not send %s", h.name, request.Kind))
 	case request.Kind == wire.KindWitness:
 		h.addReply(request, wire.StatusOK, nil, 0).SetPosition(h.node.witness.exchangePosition(h.name, request))
 	case request.Context == nil:
 		h.denyRequest(request, fmt.Errorf("%s has no context", request.Kind))
-	case h.role == RoleHost:
+	case request.Kind.IsFromHost():
 		h.handleHostRequest(request)
 	default:
 		h.handlePeerRequest(request)

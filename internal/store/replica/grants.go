@@ -65,8 +65,8 @@ func (h *handler) authorizeRequest(request *wire.Message, s *segment) (*vdisk.Gr
 	grant := &cached.grant
 	hasEpoch := request.Kind != wire.KindRegister && request.Kind != wire.KindQuery && grant.Snapshot == 0
 	switch {
-	case grant.Host != h.name || grant.Disk != request.Disk:
-		return nil, fmt.Errorf("the grant of host %q for disk %s does not cover host %q and disk %s", grant.Host, grant.Disk, h.name, request.Disk)
+	case grant.Host != h.holder || grant.Disk != request.Disk:
+		return nil, fmt.Errorf("the grant of host %q for disk %s does not cover host %q and disk %s", grant.Host, grant.Disk, h.holder, request.Disk)
 	case hasEpoch && (request.Epoch.GrantNumber() != grant.Number || request.Epoch.StartCount() == 0):
 		return nil, fmt.Errorf("grant %d does not cover epoch %s", grant.Number, request.Epoch)
 	}

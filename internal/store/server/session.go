@@ -7,7 +7,9 @@ import (
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
+	"drainless/internal/store/pool"
 	"drainless/internal/store/replica"
+	"drainless/internal/store/worker"
 )
 
 // serveController runs one stream to a controller.
@@ -35,6 +37,8 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	go func() { receiveErrors <- receiveCommands(ctx, stream, commands) }()
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
+	tasks := worker.NewRunner(pool.Config{Transport: d.config.Transport, Verifier: d.config.Credentials.GrantVerifier(), Logger: d.logger})
+	defer tasks.Close()
 	var heartbeatTime time.Time
 	for {
 		select {
@@ -46,15 +50,17 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			if err := session.ApplyCommand(command); err != nil {
 				return err
 			}
+			tasks.ApplyCommand(ctx, command)
 		case <-ticker.C:
 			heartbeat, err := session.CreateHeartbeat()
 			if err != nil {
 				return err
 			}
-			if len(heartbeat.Segments)+len(heartbeat.Snapshots) == 0 && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
+			if len(heartbeat.Segments)+len(heartbeat.Snapshots) == 0 && !tasks.HasEndedTask() && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
 				continue
 			}
 			d.fillHeartbeat(heartbeat)
+			heartbeat.Tasks = tasks.TakeReports()
 			if err := stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: heartbeat}}); err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ type Topic struct {
 	Host         string
 	IsWarmup     bool
 	DiskID       uint64
+	SnapshotID   uint64
 }
 
 // Query is the answer to an API call, which may not be ready yet.

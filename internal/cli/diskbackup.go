@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/atomicfile"
+	"drainless/internal/rpc/apiclient"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/image"
+	"drainless/internal/store/pool"
+)
+
+// snapshotExport has the flags of `disk export` that concern a snapshot.
+type snapshotExport struct{ snapshotName, basePath string }
+
+func bindSnapshotExportFlags(command *cobra.Command) *snapshotExport {
+	e := &snapshotExport{}
+	command.Flags().StringVar(&e.snapshotName, "snapshot", "", "export this snapshot of the disk, which may be in use, and write FILE"+image.ManifestSuffix+" too")
+	command.Flags().StringVar(&e.basePath, "since", "", "the file of an earlier export with --snapshot: write only the changes, as a qcow2 overlay")
+	return e
+}
+
+// checkExportTarget refuses to replace a file without overwrite, and ever to replace anything but a regular file.
+func checkExportTarget(path string, overwrite bool) error {
+	if err := checkReplaceableFile(path); err != nil {
+		return err
+	} else if _, err := os.Lstat(path); err == nil && !overwrite {
+		return FormatUsageError("%s exists; pass --overwrite to replace it", path)
+	}
+	return nil
+}
+
+// loadBase returns nil for a full export. It needs only the base's manifest, but protects what exists of its chain from path.
+func (e *snapshotExport) loadBase(path string) (*image.Backup, error) {
+	if e.basePath == "" {
+		return nil, nil
+	}
+	base, err := image.LoadBackup(e.basePath)
+	if err != nil {
+		return nil, FormatUsageError("--since: %w", err)
+	}
+	target, _ := os.Stat(path + image.ManifestSuffix)
+	for member, visited := base, map[string]bool{}; err == nil && !visited[member.Path]; {
+		if info, _ := os.Stat(member.Path + image.ManifestSuffix); os.SameFile(info, target) {
+			return nil, FormatUsageError("the export would build on %s, so it cannot replace that file", path)
+		}
+		if visited[member.Path] = true; member.Base != nil {
+			var basePath string
+			if basePath, err = member.GetBasePath(); err == nil {
+				member, err = image.LoadBackup(basePath)
+			}
+		}
+	}
+	return base, nil
+}
+
+func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, diskName, path string, overwrite bool) error {
+	if e.snapshotName == "" {
+		return FormatUsageError("--since needs --snapshot")
+	}
+	if err := checkExportTarget(path+image.ManifestSuffix, overwrite); err != nil {
+		return err
+	}
+	base, err := e.loadBase(path)
+	if err != nil {
+		return err
+	}
+	grant, err := client.GrantSnapshot(command.Context(), &apiv1.GrantSnapshotRequest{Name: e.snapshotName, DiskName: diskName})
+	if err != nil {
+		return err
+	}
+	backup := &image.Backup{Path: path, Manifest: image.Manifest{
+		DiskID: vdisk.ID(grant.DiskId).String(), DiskName: diskName, SnapshotName: e.snapshotName, SizeBytes: int64(grant.SizeBytes), Generation: grant.Generation,
+	}}
+	if base != nil {
+		if err := backup.SetBase(base); err != nil {
+			return FormatUsageError("--since: %w", err)
+		}
+	}
+	var progress image.Progress
+	describe := func(context.Context) string {
+		return fmt.Sprintf("Exported %s of %s of snapshot %s of disk %s, with %s of data.",
+			formatBytes(progress.DoneBytes.Load()), formatBytes(grant.SizeBytes), e.snapshotName, diskName, formatBytes(progress.DataBytes.Load()))
+	}
+	stop := StartProgress(command, describe)
+	err = writeBackup(command.Context(), client, grant, backup, overwrite, &progress)
+	if stop(); err != nil {
+		return fmt.Errorf("snapshot %s of disk %s: %w", e.snapshotName, diskName, err)
+	}
+	result := map[string]any{"disk": diskName, "snapshot": e.snapshotName, "size_bytes": grant.SizeBytes, "data_bytes": progress.DataBytes.Load()}
+	return PrintResult(command, result, "%s", describe(command.Context()))
+}
+
+// writeBackup replaces the image and then its manifest. After a crash between the two, the checksum shows the mismatch.
+func writeBackup(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantSnapshotResponse, backup *image.Backup, overwrite bool, progress *image.Progress) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	storePool := pool.New(pool.Config{Transport: client.GetTransport(), Verifier: client.GetTransport().GrantVerifier(), Logger: slog.New(slog.DiscardHandler)})
+	defer storePool.Close()
+	source, err := image.OpenSnapshot(ctx, storePool, grant.Grant, grant.Segments, grant.SizeBytes)
+	if err != nil {
+		return err
+	}
+	var manifest []byte
+	if err := atomicfile.ReplaceDurably(backup.Path, func(file *os.File) (err error) {
+		if manifest, err = backup.Export(source, file, progress); err != nil {
+			return err
+		}
+		return checkExportTarget(backup.Path, overwrite)
+	}); err != nil {
+		return err
+	}
+	return atomicfile.ReplaceDurably(backup.Path+image.ManifestSuffix, atomicfile.WriteBytes(manifest))
+}
+
+func newDiskRestoreCommand() *cobra.Command {
+	_, setRun := newOperatorCommand("restore NAME FILE", "Create a disk from an exported snapshot and the exports on which it builds")
+	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
+		ctx, name := command.Context(), arguments[0]
+		chain, err := image.LoadChain(arguments[1])
+		if err != nil {
+			return NewUsageError(err)
+		}
+		source, err := image.OpenRawSource(ctx, chain[0].Path)
+		if err != nil {
+			return NewUsageError(err)
+		}
+		defer source.File.Close()
+		for _, backup := range chain {
+			PrintProgress(command, "Verifying %s.", backup.Path)
+			if err := backup.Verify(ctx); err != nil {
+				return NewUsageError(err)
+			}
+		}
+		if err := createDiskForImport(ctx, client, &apiv1.CreateDiskRequest{Name: name, SizeBytes: uint64(chain[len(chain)-1].SizeBytes)}, source); err != nil {
+			return err
+		}
+		return copyDisk(command, client, name, "Restored", source, func(_ *apiv1.Disk, disk *image.Disk, progress *image.Progress) error {
+			err := restoreChain(ctx, disk, source, chain[1:], progress)
+			if err != nil {
+				PrintProgress(command, "Disk %s is incomplete. Delete it, and restore it again.", name)
+			}
+			return err
+		})
+	})
+}
+
+func restoreChain(ctx context.Context, disk *image.Disk, full *image.Source, overlays []*image.Backup, progress *image.Progress) error {
+	if err := disk.Import(full.File, full.SizeBytes, progress); err != nil {
+		return err
+	}
+	for _, overlay := range overlays {
+		if err := disk.ApplyOverlay(overlay, progress); err != nil {
+			return err
+		}
+	}
+	return full.CheckUnchanged(ctx)
+}

@@ -1,0 +1,94 @@
+package snapshots
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/writes"
+	"drainless/internal/controller/record"
+)
+
+// DeleteSnapshot implements the operator API. The store nodes free the space afterwards.
+func (m *Manager) DeleteSnapshot(request *apiv1.DeleteSnapshotRequest) (*apiv1.DeleteSnapshotResponse, error) {
+	_, err := m.config.Requests.ApplyOnce(request.RequestId, func() (uint64, error) {
+		s, err := apicall.FindByName(&m.byName, "snapshot", request.Name)
+		if err != nil {
+			return 0, err
+		}
+		if s.cloneCount > 0 {
+			return 0, apicall.NewStateError("snapshot %q is being cloned; wait for the clone, or delete its disk", s.Name)
+		}
+		s.failure = status.Errorf(codes.Aborted, "snapshot %q was deleted", s.Name)
+		m.removeSnapshot(s)
+		return s.Id, nil
+	})
+	return &apiv1.DeleteSnapshotResponse{}, err
+}
+
+// CheckDiskDeletion returns an error if the disk has a snapshot, which would be lost with it.
+func (m *Manager) CheckDiskDeletion(diskID uint64, diskName string) error {
+	if existing := m.byDisk[diskID]; len(existing) > 0 {
+		return apicall.NewStateError("disk %q has snapshots; delete them first, such as with `snapshot delete %s`", diskName, existing[0].Name)
+	}
+	return nil
+}
+
+// RemoveDisk follows the deletion of a disk.
+func (m *Manager) RemoveDisk(diskID uint64) {
+	if c := m.clones[diskID]; c != nil {
+		m.cloneQueue.Push(c)
+	}
+}
+
+func (m *Manager) removeSnapshot(s *snapshot) {
+	m.endCreation(s)
+	m.deleteCut(s)
+	m.unindexSnapshot(s)
+	if !s.isUnknown {
+		m.config.Writes.Delete(s.Snapshot)
+	}
+}
+
+func (m *Manager) unindexSnapshot(s *snapshot) {
+	s.isRemoved = true
+	m.byName.Delete(s.Name)
+	delete(m.byID, s.Id)
+	delete(m.byCutID, s.CutId)
+	for _, d := range s.Disks {
+		if m.byDisk[d.Id] = slices.DeleteFunc(m.byDisk[d.Id], func(other *snapshot) bool { return other == s }); len(m.byDisk[d.Id]) == 0 {
+			delete(m.byDisk, d.Id)
+		}
+	}
+}
+
+// abandonCut ends an attempt, whose id is never used again.
+func (m *Manager) abandonCut(s *snapshot) {
+	m.deleteCut(s)
+	writes.Set(m.config.Writes, s.Snapshot, &s.CutId, 0)
+}
+
+// deleteCut tells the connected members at once. Any other replica is told when it reports the cut.
+func (m *Manager) deleteCut(s *snapshot) {
+	if s.CutId == 0 {
+		return
+	}
+	m.tombstones.Add(&record.CutTombstone{Id: s.CutId, CreateUnixNs: m.config.Clock.Now().UnixNano()})
+	delete(m.byCutID, s.CutId)
+	for _, saved := range s.Disks {
+		var names []string
+		if d := m.config.GetDisk(saved.Id); d != nil {
+			names = listStoreNames(d)
+		}
+		for key := range m.reports[saved.Id] {
+			names = append(names, key.store)
+		}
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
+			m.sendDeletion(m.stores[name], saved.Id, s.CutId)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+// Package snapshots creates and deletes snapshots, and copies them to new disks.
+//
+// The host of a running VM takes a cut. For disks that no VM uses, and for a copy, a store node
+// runs a task under grants like those of an import. docs/internals/snapshots.md has the protocol.
+//
+// Invariants:
+//   - A cut's id is in a record before any node gets it, and has a tombstone once it has left the record.
+//   - Only a tombstone causes the deletion of a cut.
+//   - Only a snapshot whose cut was confirmed gets a grant.
+package snapshots
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/calls"
+	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/workqueue"
+	"drainless/internal/controller/core/writes"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+)
+
+// maxTombstoneCount is the number of the latest deleted and abandoned cuts that are remembered.
+const maxTombstoneCount = 100_000
+
+// Environment is the rest of the core.
+type Environment interface {
+	// CheckSnapshotsEnabled returns an error while a node of an earlier release may run.
+	CheckSnapshotsEnabled() error
+	// FindDisks returns the disks of a VM or, without vmName, one disk. None is being deleted.
+	FindDisks(vmName, diskName string) ([]*segments.Disk, error)
+	// GetDisk returns nil for a deleted disk.
+	GetDisk(diskID uint64) *segments.Disk
+	// FindOwner returns the running VM of a disk and the link to its host, or a nil link.
+	FindOwner(diskID uint64) (vmID uint64, link *calls.Link)
+	// AddIncompleteDisk creates a disk with space for dataBytes.
+	AddIncompleteDisk(name string, sizeBytes, dataBytes uint64) (*segments.Disk, error)
+	// EndOverdueGrant ends the grant of an import or export that is no longer renewed.
+	EndOverdueGrant(diskID uint64)
+	Send(session uint64, command *nodepb.StoreCommand)
+	Notify(topic apicall.Topic)
+}
+
+// Grants is the part of the operator API that an import uses.
+type Grants interface {
+	GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (*apiv1.GrantDiskResponse, error)
+	RenewDiskGrant(*apiv1.RenewDiskGrantRequest) (*apiv1.RenewDiskGrantResponse, error)
+	ReleaseDisk(*apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDiskResponse, error)
+}
+
+// Config has the dependencies of a Manager.
+type Config struct {
+	Environment
+	Grants     Grants
+	Storage    *segments.Manager
+	Writes     *writes.Group
+	Clock      *timers.Clock
+	Dispatcher *calls.Dispatcher
+	Requests   *apicall.Requests
+	Random     *rand.Rand
+	Signer     vdisk.Signer
+}
+
+// Manager is the state of one leader's term.
+type Manager struct {
+	config Config
+	// byName includes the unknown snapshots.
+	byName        btree.Map[string, *snapshot]
+	byID, byCutID map[uint64]*snapshot
+	byDisk        map[uint64][]*snapshot
+	tombstones    *writes.BoundedSet[*record.CutTombstone]
+	clones        map[uint64]*clone
+	stores        map[string]*storeSession
+	// reports has, by disk id, what the connected stores have reported.
+	reports       map[uint64]map[replicaKey]*nodepb.SnapshotReport
+	snapshotQueue workqueue.Queue[*snapshot]
+	cloneQueue    workqueue.Queue[*clone]
+}
+
+type snapshot struct {
+	workqueue.Entry
+	*record.Snapshot
+	// isUnknown marks a cut that stores report, and that has no record. Snapshot is not saved then.
+	isUnknown, isRemoved bool
+	// creation is nil once the snapshot is ready.
+	creation *creation
+	// failure is why the creation has ended without a snapshot.
+	failure error
+	// cloneCount is the number of running copies that read it.
+	cloneCount int
+}
+
+// Load takes ownership of the records of snapshots and clones.
+func Load(config Config, records []record.Record) *Manager {
+	m := &Manager{
+		config: config, byID: map[uint64]*snapshot{}, byCutID: map[uint64]*snapshot{}, byDisk: map[uint64][]*snapshot{}, clones: map[uint64]*clone{},
+		stores: map[string]*storeSession{}, reports: map[uint64]map[replicaKey]*nodepb.SnapshotReport{},
+		tombstones: writes.LoadBoundedSet(config.Writes, record.Select[*record.CutTombstone](records), maxTombstoneCount),
+	}
+	for _, value := range record.Select[*record.Snapshot](records) {
+		m.indexSnapshot(&snapshot{Snapshot: value})
+	}
+	for _, value := range record.Select[*record.DiskClone](records) {
+		m.indexClone(value)
+	}
+	return m
+}
+
+func (m *Manager) indexSnapshot(s *snapshot) {
+	m.byName.Set(s.Name, s)
+	if m.byID[s.Id] = s; s.CutId != 0 {
+		m.byCutID[s.CutId] = s
+	}
+	if s.isUnknown {
+		return
+	}
+	for _, d := range s.Disks {
+		m.byDisk[d.Id] = append(m.byDisk[d.Id], s)
+	}
+	if !s.IsReady {
+		m.snapshotQueue.Push(s)
+	}
+}
+
+// ReconcileNext advances one snapshot or clone, and reports whether one was queued.
+func (m *Manager) ReconcileNext() bool {
+	return m.snapshotQueue.RunNext(m.reconcileSnapshot) || m.cloneQueue.RunNext(m.reconcileClone)
+}
+
+func (m *Manager) newID() uint64 { return max(m.config.Random.Uint64(), 1) }
+
+func (m *Manager) getDeadline(delay time.Duration) time.Time { return m.config.Clock.Now().Add(delay) }
+
+// getGeneration returns record.SnapshotDisk.Generation.
+func getGeneration(d *segments.Disk) (generation uint64) {
+	for index := range d.Segments {
+		generation += uint64(vdisk.GetGeneration(d.BuildConfiguration(index).Version))
+	}
+	return generation
+}
