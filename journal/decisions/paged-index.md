@@ -43,8 +43,7 @@ Wall times on that machine were 2.8 to 6.3 s, and said nothing. One run on 32 id
 
 ## Snapshots and growth
 
-The engine has no size, so growth needs nothing. An index per cut can use the same pages and chunk records under new record kinds. A stale entry has its own mask
-until it is resolved; a segment with cuts must also keep its moves and log its resolution.
+The engine has no size, so growth needs nothing. [Snapshots](snapshots.md) give each cut a segment of its own.
 
 ## Cost
 

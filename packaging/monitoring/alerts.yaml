@@ -121,6 +121,15 @@ groups:
         annotations:
           summary: "{{ $value }} segments lack three complete, reachable replicas in three failure domains."
           runbook: operations.md#a-lost-store-node
+      - alert: DrainlessSnapshotsFillStore
+        expr: >-
+          drainless_store_snapshot_bytes / drainless_store_capacity_bytes > 0.05 and
+          (drainless_store_used_bytes + clamp_min(deriv(drainless_store_snapshot_bytes[15m]), 0) * 3600) / drainless_store_capacity_bytes > 0.6
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Snapshots take {{ $labels.instance }} over 60% of its capacity within an hour. See `drainless snapshot list`."
+          runbook: operations.md#a-full-or-failing-store-disk
       - alert: DrainlessStoreAlmostFull
         expr: drainless_store_used_bytes / drainless_store_capacity_bytes > 0.7
         for: 10m

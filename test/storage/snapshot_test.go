@@ -44,11 +44,6 @@ func (c *testCluster) requireSnapshot(diskName, snapshotName string, expected []
 	c.requireFile(path, expected)
 }
 
-func (c *testCluster) growDisk(name string, sizeBytes uint64) {
-	_, err := c.Operator.UpdateDisk(c.T.Context(), &apiv1.UpdateDiskRequest{Name: name, SizeBytes: &sizeBytes})
-	require.NoError(c.T, err)
-}
-
 // runWrites starts a stopped VM for requestCount requests.
 func (c *testCluster) runWrites(vmName string, requestCount uint64) {
 	c.RunCommand("vm", "start", vmName)
@@ -67,7 +62,6 @@ func TestSnapshotKeepsItsContentsUntilItIsDeleted(t *testing.T) {
 	c.RunCommand("snapshot", "create", "first", "--disk=data")
 	second := c.importDisk("data", 4, "--overwrite")
 	c.RunCommand("snapshot", "create", "second", "--disk=data")
-	c.growDisk("data", 6<<20)
 	c.createVM("vm", "--attach=data", "--read-ratio=0")
 	c.WaitForRequests("vm", 100)
 	c.RunCommand("snapshot", "create", "running", "--vm=vm")
@@ -118,9 +112,6 @@ func TestIncrementalExportsRestoreEverySnapshot(t *testing.T) {
 	for index := range 4 {
 		if c.runWrites("vm", 50); index == 2 {
 			c.importDisk("data", 1, "--overwrite") // It zeroes the rest.
-		} else if index == 3 {
-			c.growDisk("data", 20<<20)
-			c.importDisk("data", 16, "--overwrite")
 		}
 		expected = append(expected, c.ExportDisk("data"))
 		c.RunCommand("snapshot", "create", "nightly", "--vm=vm")

@@ -91,11 +91,13 @@ type Node struct {
 
 	// segmentPosition is the position of the latest mutation of any segment.
 	segmentPosition atomic.Uint64
-	durability      durability
-	grants          grantCache
-	witness         witness
-	repairer        repairer
-	scrubber        scrubber
+	// snapshotBytes is the sum of the RetainedBytes in the latest reports of snapshots.
+	snapshotBytes atomic.Uint64
+	durability    durability
+	grants        grantCache
+	witness       witness
+	repairer      repairer
+	scrubber      scrubber
 	// changedSegments waits for the repairer, and changedReports for TakeChangedReports.
 	changedSegments, changedReports lockedList[*segment]
 	hostOutages                     hostOutageList

@@ -85,8 +85,16 @@ func (r *snapshotReporter) takeReports(n *Node, segmentReports []*nodepb.Segment
 		delete(r.byKey, replica.segment.key)
 		return true
 	})
+	var snapshotBytes uint64
+	for _, replica := range r.replicas {
+		snapshotBytes += replica.space.TotalBytes
+	}
+	n.snapshotBytes.Store(snapshotBytes)
 	return reports
 }
+
+// GetSnapshotBytes returns what the deletion of all snapshots would free, as last reported to a controller.
+func (n *Node) GetSnapshotBytes() uint64 { return n.snapshotBytes.Load() }
 
 // updateReport returns whether the report has changed. It adds the work of a measurement to chunkCount.
 func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) bool {

@@ -29,6 +29,7 @@ func (d *daemon) registerMetrics() {
 			gauges.Write("store_used_bytes", "Live data and its index, without garbage.", float64(statistics.UsedBytes))
 			gauges.Write("store_capacity_bytes", "Log files and free space, without the fixed reserve.", float64(statistics.CapacityBytes))
 			gauges.Write("store_live_bytes", "Data of all stored versions.", float64(statistics.LiveBytes))
+			gauges.Write("store_snapshot_bytes", "Data that only snapshots hold.", float64(d.replicas.GetSnapshotBytes()))
 			gauges.Write("store_file_bytes", "Size of the log files.", float64(statistics.FileBytes))
 			if availableBytes, err := d.directory.GetAvailableBytes(); err == nil {
 				gauges.Write("store_available_bytes", "Free space for more log files.", float64(availableBytes))
