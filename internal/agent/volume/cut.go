@@ -3,7 +3,9 @@ package volume
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 )
@@ -21,6 +23,11 @@ func (s *Set) CutDisks(snapshot vdisk.SnapshotID, diskIDs []uint64) (*client.Pen
 			return nil, fmt.Errorf("disk %s is not in the store", vdisk.ID(diskID))
 		}
 		attachments = append(attachments, attachment)
+	}
+	if testhook.IsMutated(testhook.CutDisksSeparately) {
+		_, _ = client.CutDisks(snapshot, attachments[0])
+		time.Sleep(200 * time.Millisecond)
+		attachments = attachments[1:]
 	}
 	return client.CutDisks(snapshot, attachments...)
 }

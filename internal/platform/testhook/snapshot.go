@@ -3,6 +3,7 @@ package testhook
 // The mutations that each remove one rule of snapshots.
 const (
 	CutBeforeReplay        Mutation = "cut-before-replay"
+	CutDisksSeparately     Mutation = "cut-disks-separately"
 	CutBeforeSeal          Mutation = "cut-before-seal"
 	ConfirmCutOnOneReply   Mutation = "confirm-cut-on-one-reply"
 	ConfirmCutOnOneSegment Mutation = "confirm-cut-on-one-segment"

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/apiclient"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/bench/machine"
 	"drainless/internal/testing/history/catalog"
@@ -41,6 +43,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// Progress receives one line for each step.
 	Progress io.Writer
+	// RunBesideWave may be nil. It starts with the wave, and its context ends once the faults are healed. The run then waits for it.
+	RunBesideWave func(context.Context, *apiclient.Client)
 }
 
 // Validate creates the directories that options names, and returns an error

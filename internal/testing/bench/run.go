@@ -208,11 +208,17 @@ func (run *coordinator) runStages(ctx context.Context) {
 	if !run.recordFailure(ctx, run.startWorkloads(ctx)) {
 		return
 	}
+	stopBesideWave := startLoop(ctx, func(ctx context.Context) {
+		if run.options.RunBesideWave != nil {
+			run.options.RunBesideWave(ctx, run.client)
+		}
+	})
 	if run.state.End.IsZero() {
 		run.recordFailure(ctx, run.measure(ctx))
 	}
 	run.recordFailure(ctx, run.injector.Heal())
 	run.recordFailure(ctx, run.injector.SetStorageLatency(fault.StorageLatency{}))
+	stopBesideWave()
 	if ctx.Err() == nil {
 		run.recordFailure(ctx, run.finishRealGuests(ctx))
 		run.recordFailure(ctx, run.finishGuests(ctx))
