@@ -15,9 +15,9 @@ import (
 
 func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	t.Parallel()
-	migrationCount := 100
+	migrationCount, maxPause := 100, "80ms"
 	if testing.Short() {
-		migrationCount = 4
+		migrationCount, maxPause = 4, "2s" // Two busy cores would take long to converge.
 	}
 	c := startCluster(t, 2)
 	d := c.createDomain("database")
@@ -46,7 +46,7 @@ func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	c.setStorageLatency(200 * time.Millisecond)
 	hostsPath := filepath.Join(t.TempDir(), "hosts")
 	writeFile(t, hostsPath, "host-0\nhost-1\n")
-	c.RunCommand("wave", "start", "--hosts="+hostsPath, "--no-reboot", "--hook=/bin/true", "--health-period=1s", "--max-pause=800ms")
+	c.RunCommand("wave", "start", "--hosts="+hostsPath, "--no-reboot", "--hook=/bin/true", "--health-period=1s", "--max-pause="+maxPause)
 	waveMigrations := c.listMigrations(d.name)[migrationCount:]
 	require.True(t, slices.ContainsFunc(waveMigrations, func(m *apiv1.Migration) bool { return m.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED }))
 	d.findHost()

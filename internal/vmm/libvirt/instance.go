@@ -23,9 +23,8 @@ const reasonMigrated = "migrated"
 
 // instance implements vmm.Instance and vmm.TapOwner. Driver.mutex guards the fields after exited.
 type instance struct {
-	driver    *Driver
-	config    vmm.Config
-	isAdopted bool
+	driver *Driver
+	config vmm.Config
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -37,9 +36,9 @@ type instance struct {
 	// start is the hook that was waiting at the Launch, or nil.
 	start *pendingStart
 	// pid is zero until libvirt has registered the process.
-	pid                     int
-	isRestored, isDestroyed bool
-	onTaps                  func()
+	pid         int
+	isDestroyed bool
+	onTaps      func()
 	// endReason is libvirt's, and is empty until the hook "release".
 	endReason                   string
 	hasProcessExited, hasExited bool
@@ -47,13 +46,15 @@ type instance struct {
 	hasProcess, mayReceive bool
 	// isMigrating is true from PrepareMigration until EndMigration, and isHandedOver from the pause until a Resume.
 	isMigrating, isHandedOver bool
+	// mayHaveJob is set once the attempt's migration has begun in libvirt.
+	mayHaveJob bool
 	// job is the migration that this agent has requested of libvirt, or nil.
 	job *migrationJob
 }
 
 func (d *Driver) newInstance(config vmm.Config, saved savedState) *instance {
 	i := &instance{
-		driver: d, config: config, saved: saved, isAdopted: saved.UUID != uuid.Nil, onTaps: func() {},
+		driver: d, config: config, saved: saved, onTaps: func() {},
 		maintenanceRequests: make(chan struct{}, 1), exited: make(chan struct{}),
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
@@ -127,7 +128,7 @@ func (i *instance) GetExitCause() (state apiv1.GuestState, cause error) {
 		return state, errors.New("libvirt has given no reason")
 	case saved.IsIncoming && !saved.HasStarted:
 		return state, cause
-	case saved.ImageID != 0 && (reason == "saved" || i.isRestored && !saved.Gate.HasGranted) && !i.config.Disks.HasPendingRequests():
+	case saved.ImageID != 0 && (reason == "saved" || saved.IsRestored && !saved.Gate.HasGranted) && !i.config.Disks.HasPendingRequests():
 		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, errors.New(nodepb.FormatSavedImage(saved.ImageID))
 	case reason == "shutdown" || reason == "destroyed" || reason == "saved" || !saved.IsIncoming && !saved.Gate.HasGranted:
 		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, cause

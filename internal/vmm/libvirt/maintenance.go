@@ -30,18 +30,18 @@ func (i *instance) runMaintenance() {
 		case <-i.ctx.Done():
 			return
 		}
-		for i.useDomain(i.ctx, i.maintainDomain) != nil && clock.Sleep(i.ctx, maintenanceInterval) == nil {
-			continue
-		}
+		i.repeatCall(i.replaceImageID)
+		i.repeatCall(resumeStrandedDomain)
 	}
 }
 
-func (i *instance) maintainDomain(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
-	var isOpen bool
-	if i.driver.read(func() { isOpen = i.saved.Gate.IsOpen() && !i.hasProcessExited }); !isOpen {
-		return nil // A Resume requests it again.
+// repeatCall gives up once the gate is closed. The Resume that opens it requests the call again.
+func (i *instance) repeatCall(call func(*golibvirt.Libvirt, golibvirt.Domain) error) {
+	for isOpen := false; ; {
+		if i.driver.read(func() { isOpen = i.saved.Gate.IsOpen() }); !isOpen || i.useDomain(i.ctx, call) == nil || clock.Sleep(i.ctx, maintenanceInterval) != nil {
+			return
+		}
 	}
-	return errors.Join(i.replaceImageID(client, domain), resumeStrandedDomain(client, domain))
 }
 
 // replaceImageID outdates every image of the guest's memory so far, such as that of a snapshot.
@@ -61,9 +61,9 @@ func (i *instance) replaceImageID(client *golibvirt.Libvirt, domain golibvirt.Do
 // resumeStrandedDomain resumes a source that libvirt has left paused, because it does not know
 // how the migration has ended or was denied the lease. A domain that an operator has paused stays so.
 func resumeStrandedDomain(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
-	if hasJob, err := hasOpenJob(client, domain); err != nil {
+	if jobType, _, err := client.DomainGetJobStats(domain, 0); err != nil {
 		return err
-	} else if hasJob {
+	} else if golibvirt.DomainJobType(jobType) != golibvirt.DomainJobNone {
 		return errJobOpen
 	}
 	state, reason, err := client.DomainGetState(domain, 0)
@@ -72,9 +72,4 @@ func resumeStrandedDomain(client *golibvirt.Libvirt, domain golibvirt.Domain) er
 		return client.DomainResume(domain)
 	}
 	return err
-}
-
-func hasOpenJob(client *golibvirt.Libvirt, domain golibvirt.Domain) (bool, error) {
-	jobType, _, err := client.DomainGetJobStats(domain, 0)
-	return golibvirt.DomainJobType(jobType) != golibvirt.DomainJobNone, err
 }

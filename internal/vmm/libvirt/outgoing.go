@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +39,9 @@ func (i *instance) PrepareMigration(ctx context.Context, stream vmm.Stream, opti
 		i.isMigrating = true
 		i.saved.Gate.BeginMigration()
 	})
+	if err := i.checkRunning(ctx); err != nil {
+		return err
+	}
 	isStartedByLibvirt, firstStep := options.Command.Options.GetIsStartedByLibvirt(), stepDescribe
 	if isStartedByLibvirt {
 		firstStep = stepExpectHook
@@ -74,12 +78,25 @@ func (i *instance) PrepareMigration(ctx context.Context, stream vmm.Stream, opti
 		}
 	}
 	return i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
-		hasJob, err := hasOpenJob(client, domain)
-		if err == nil && !hasJob {
+		isSending, err := isSendingDomain(client, domain)
+		if err == nil && !isSending {
 			return errors.New("the destination is receiving a domain that this host does not send")
 		}
 		return err
 	})
+}
+
+// checkRunning refuses a paused domain. libvirt would end its source without a lease request, so a failed handoff would lose it.
+func (i *instance) checkRunning(ctx context.Context) error {
+	var state int32
+	err := i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) (err error) {
+		state, _, err = client.DomainGetState(domain, 0)
+		return err
+	})
+	if err == nil && golibvirt.DomainState(state) != golibvirt.DomainRunning {
+		return errors.New("the domain is not running; resume it, or save it with 'virsh managedsave'")
+	}
+	return err
 }
 
 func performMigration(client *golibvirt.Libvirt, domain golibvirt.Domain, uri string, options vmm.MigrationOptions) error {
@@ -132,15 +149,19 @@ func (i *instance) sendStep(stream vmm.Stream, next step) (report loadReport, er
 }
 
 // Migrate implements vmm.Migrator. The agents' pause begins when the destination's libvirt asks for its lease.
-func (i *instance) Migrate(_ context.Context, stream vmm.Stream, _ vmm.MigrationOptions) (err error) {
+func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, _ vmm.MigrationOptions) (err error) {
 	startTime := time.Now()
 	i.config.Disks.SetStopsDrained(false)
+	i.driver.update(func() { i.mayHaveJob = true })
 	stream.ReportRound()
+	stopWatching := i.watchThrottle(ctx, stream)
+	defer stopWatching()
 	for report := (loadReport{}); !report.IsLoaded; {
 		if report, err = i.sendStep(stream, stepStart); err != nil {
 			return err
 		}
 	}
+	stopWatching()
 	i.driver.update(func() {
 		err = i.saved.Gate.CloseForHandoff()
 		i.isHandedOver = err == nil
@@ -158,16 +179,23 @@ func (i *instance) Migrate(_ context.Context, stream vmm.Stream, _ vmm.Migration
 	return stream.ConfirmPause()
 }
 
-// EndMigration implements vmm.Migrator. It waits for its own job, with which the next one would collide.
+// EndMigration implements vmm.Migrator. It aborts the job of a failed attempt, since the destination's
+// agent may be down, and waits for the end of its own, with which the next one would collide.
 func (i *instance) EndMigration(ctx context.Context) error {
 	i.config.Disks.SetStopsDrained(true)
 	var job *migrationJob
-	var isHandedOver bool
-	i.driver.update(func() { job, isHandedOver, i.job, i.isMigrating = i.job, i.isHandedOver, nil, false })
+	var isHandedOver, mayHaveJob bool
+	i.driver.update(func() {
+		job, isHandedOver, mayHaveJob = i.job, i.isHandedOver, i.mayHaveJob
+		i.job, i.isMigrating, i.mayHaveJob = nil, false, false
+	})
 	if isHandedOver {
 		return nil
 	}
 	defer i.requestMaintenance()
+	if mayHaveJob {
+		i.abortMigrationJob(ctx)
+	}
 	for job != nil {
 		select {
 		case <-job.done:
@@ -175,12 +203,30 @@ func (i *instance) EndMigration(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(maintenanceInterval):
+			i.abortMigrationJob(ctx)
 		}
-		abortCtx, cancel := context.WithTimeout(ctx, abortTimeout)
-		_ = i.useDomain(abortCtx, (*golibvirt.Libvirt).DomainAbortJob) // The job may have ended, or not begun.
-		cancel()
 	}
 	return nil
+}
+
+// abortMigrationJob leaves any other job alone, such as a save.
+func (i *instance) abortMigrationJob(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, abortTimeout)
+	defer cancel()
+	// The job may have ended. Otherwise the destination's lease still fails it.
+	_ = i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+		if isSending, err := isSendingDomain(client, domain); !isSending {
+			return err
+		}
+		return client.DomainAbortJob(domain)
+	})
+}
+
+func isSendingDomain(client *golibvirt.Libvirt, domain golibvirt.Domain) (bool, error) {
+	_, parameters, err := client.DomainGetJobStats(domain, 0)
+	return slices.ContainsFunc(parameters, func(parameter golibvirt.TypedParam) bool {
+		return parameter.Field == golibvirt.DomainJobOperationStr && parameter.Value.I == int32(golibvirt.DomainJobOperationStrMigrationOut)
+	}), err
 }
 
 // waitForConfirmation precedes the kill of the process. The gate is closed, so the guest of a source stays paused.

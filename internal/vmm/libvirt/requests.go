@@ -22,7 +22,7 @@ const (
 	releaseTimeout = 5 * time.Second
 )
 
-var errNoRight = errors.New("drainless: this host does not have the right to run the VM; 'drainless vm show' says which one has")
+var errNoRight = errors.New("drainless: this host does not have the right to run the VM; 'drainless vm show' has the reason")
 
 func (d *Driver) handleRequest(ctx context.Context, request hostapi.Request) error {
 	switch request.Operation {
@@ -64,6 +64,7 @@ func (d *Driver) registerProcess(id string, pid int) (err error) {
 	d.update(func() {
 		i := d.findByUUID(id)
 		if i == nil || i.pid != 0 || i.isDestroyed {
+			err = errNoRight
 			return
 		}
 		var pidfd *os.File
@@ -102,7 +103,7 @@ func (d *Driver) acquireLease(ctx context.Context, vmID uint64, pid int) error {
 // requestLease needs the mutex.
 func (i *instance) requestLease() (gate.Decision, error) {
 	previous := i.saved
-	if !previous.Gate.HasGranted && !previous.Gate.HasRequest() && !i.isAdopted {
+	if !previous.Gate.HasGranted && !previous.Gate.HasRequest() {
 		if err := i.checkProcess(); err != nil {
 			return gate.Deny, err
 		}
@@ -129,7 +130,7 @@ func (i *instance) requestLease() (gate.Decision, error) {
 // checkProcess needs the mutex. It keeps a guest that boots from taking the role of one that arrives, and the reverse.
 func (i *instance) checkProcess() error {
 	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", i.pid))
-	if loadsMemory := bytes.Contains(commandLine, []byte("\x00-incoming\x00")); err == nil && loadsMemory != (i.saved.IsIncoming || i.isRestored) {
+	if loadsMemory := bytes.Contains(commandLine, []byte("\x00-incoming\x00")); err == nil && loadsMemory != (i.saved.IsIncoming || i.saved.IsRestored) {
 		return errors.New("drainless: QEMU was started for another operation than the hook announced, such as the revert to a snapshot; a start, migration or restore can be repeated")
 	}
 	return err

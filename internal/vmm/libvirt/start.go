@@ -135,7 +135,7 @@ func (i *instance) claimForDomain(domain *domainxml.Domain, imageID uint64) erro
 	}
 	i.driver.update(func() {
 		i.saved.UUID, i.saved.Name, i.saved.ImageID, i.saved.SocketsByLink = id, domain.Name, imageID, map[string]string{}
-		i.isRestored = imageID != 0
+		i.saved.IsRestored = imageID != 0
 		for index, disk := range i.config.Spec.Disks {
 			i.saved.SocketsByLink[domainxml.GetSocketPath(disk.Id)] = i.config.DiskSockets[index]
 		}

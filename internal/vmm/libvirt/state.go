@@ -22,10 +22,10 @@ const stateFileName = "libvirt.json"
 // savedState is what the next agent needs of an instance.
 type savedState struct {
 	// UUID is zero until a domain has claimed the instance.
-	UUID       uuid.UUID
-	Name       string
-	IsIncoming bool
-	Gate       gate.Gate
+	UUID                   uuid.UUID
+	Name                   string
+	IsIncoming, IsRestored bool
+	Gate                   gate.Gate
 	// HasStarted is set once libvirt has finished the incoming migration.
 	HasStarted bool
 	// ImageID is in the domain's metadata, and is zero unless an image that libvirt saves now would have it.

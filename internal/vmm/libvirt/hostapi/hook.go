@@ -2,14 +2,20 @@ package hostapi
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/google/uuid"
 
 	"drainless/internal/vmm/libvirt/domainxml"
 )
 
-// hookTimeout exceeds each of the agent's own timeouts, so it ends only the wait for a frozen agent.
+// hookTimeout exceeds each of the agent's own timeouts, so it ends only the wait for an agent that is frozen or down.
 const hookTimeout = 45 * time.Second
 
 // RunHook is libvirt's QEMU hook. It calls no agent for a domain without a VM.
@@ -17,10 +23,25 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 	if !slices.Contains([]Operation{Migrate, Restore, Prepare, Started, Release}, operation) {
 		return nil
 	}
+	var identity struct {
+		UUID uuid.UUID `xml:"uuid"`
+	}
+	if err := xml.Unmarshal([]byte(domainXML), &identity); err != nil {
+		return fmt.Errorf("parse the domain's XML: %w", err)
+	}
+	markerPath := getMarkerPath(socketPath, identity.UUID)
+	if operation == Prepare || operation == Release {
+		_ = os.Remove(markerPath) // Most domains have none.
+	}
 	if _, err := domainxml.Parse(domainXML); errors.Is(err, domainxml.ErrNoVM) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if operation == Prepare {
+		if err := os.WriteFile(markerPath, nil, 0o600); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
@@ -29,4 +50,14 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 		call = CallWithRetries // At boot, libvirt may start its domains before the agent listens.
 	}
 	return call(ctx, socketPath, Request{Operation: operation, XML: domainXML, Reason: reason})
+}
+
+func getMarkerPath(socketPath string, id uuid.UUID) string {
+	return filepath.Join(filepath.Dir(socketPath), "domain-"+id.String())
+}
+
+// HasVM reports whether the hook has prepared the domain with id for a VM.
+func HasVM(socketPath string, id uuid.UUID) bool {
+	_, err := os.Stat(getMarkerPath(socketPath, id))
+	return err == nil
 }

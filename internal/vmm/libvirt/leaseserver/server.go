@@ -23,10 +23,8 @@ import (
 const SocketPath = "/run/libvirt/virtlockd-sock"
 
 const (
-	// acquireTimeout covers a restart of the agent. The domain then stays paused.
-	acquireTimeout = 10 * time.Second
-	// registerTimeout is the longest delay that a frozen agent adds to the start of a domain.
-	registerTimeout = 5 * time.Second
+	// callTimeout covers a restart of the agent. A domain then stays paused, or does not start.
+	callTimeout = 10 * time.Second
 	// procedureIdentify is no procedure of virtlockd, which answers it with an error.
 	procedureIdentify = 0x646c
 )
@@ -103,11 +101,11 @@ func (s *Server) handleCall(ctx context.Context, procedure uint32, arguments *xd
 		_, err := arguments.Decode(registered)
 		return err
 	case procedureRestrict:
-		// Only a domain's new process sends it. If that domain has a VM, the hook reports a failure of this call.
-		ctx, cancel := context.WithTimeout(ctx, registerTimeout)
-		defer cancel()
-		_ = hostapi.Call(ctx, s.AgentSocketPath, hostapi.Request{Operation: hostapi.Register, UUID: uuid.UUID(registered.UUID).String(), PID: int(registered.PID)})
-		return nil
+		// Only a domain's new process sends it, before it executes QEMU. One that the agent cannot kill would wait for its disks forever.
+		if !hostapi.HasVM(s.AgentSocketPath, registered.UUID) {
+			return nil
+		}
+		return s.callAgent(ctx, hostapi.Request{Operation: hostapi.Register, UUID: uuid.UUID(registered.UUID).String(), PID: int(registered.PID)})
 	case procedureAcquire:
 		var requested resource
 		if _, err := arguments.Decode(&requested); err != nil {
@@ -128,9 +126,13 @@ func (s *Server) acquireLease(ctx context.Context, requested resource, pid int) 
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, acquireTimeout)
+	return s.callAgent(ctx, hostapi.Request{Operation: hostapi.Acquire, PID: pid, VMID: vmID})
+}
+
+func (s *Server) callAgent(ctx context.Context, request hostapi.Request) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return hostapi.CallWithRetries(ctx, s.AgentSocketPath, hostapi.Request{Operation: hostapi.Acquire, PID: pid, VMID: vmID})
+	return hostapi.CallWithRetries(ctx, s.AgentSocketPath, request)
 }
 
 // Identify returns an error unless a Server answers at socketPath.
@@ -140,7 +142,7 @@ func Identify(socketPath string) error {
 		return err
 	}
 	defer conn.Close()
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(registerTimeout)), writeMessage(conn, header{Program: programNumber, Version: programVersion, Procedure: procedureIdentify})); err != nil {
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(callTimeout)), writeMessage(conn, header{Program: programNumber, Version: programVersion, Procedure: procedureIdentify})); err != nil {
 		return err
 	}
 	reply, err := readMessage(conn)
