@@ -44,7 +44,7 @@ const domainTemplate = `<domain type='qemu' xmlns:qemu='http://libvirt.org/schem
 <name>NAME</name><uuid>UUID</uuid><memory unit='MiB'>256</memory><vcpu>2</vcpu>
 <os><type arch='x86_64' machine='pc'>hvm</type><kernel>/var/images/vmlinuz</kernel><initrd>/var/images/initrd</initrd>
 <cmdline>console=ttyS0 quiet no_timer_check address=ADDRESS</cmdline></os>
-<features><acpi/></features><cpu mode='custom' check='none'><model>Westmere</model></cpu>
+<features><acpi/><tcg><tb-cache unit='MiB'>128</tb-cache></tcg></features><cpu mode='custom' check='none'><model>Westmere</model></cpu>
 ELEMENTS
 <disk type='file' device='disk'><driver name='qemu' type='raw'/><source file='/var/images/root.img'/><target dev='vda' bus='virtio'/><readonly/></disk>
 <controller type='usb' model='none'/><memballoon model='none'/>

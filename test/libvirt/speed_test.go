@@ -15,13 +15,17 @@ import (
 
 const (
 	storageLatency = 500 * time.Millisecond
-	// settlingTime follows each migration, and covers a retransmission by TCP and a replay.
-	settlingTime = 700 * time.Millisecond
+	// settlingTime follows each migration, and covers a retransmission by TCP. A later sample counts for the next migration.
+	settlingTime = 400 * time.Millisecond
 )
 
-var measuredCount = flag.Int("measured-migrations", 0, "migrations of each part of TestGuestGap, which is skipped without")
+var (
+	measuredCount = flag.Int("measured-migrations", 0, "migrations of each part of TestGuestGap, which is skipped without")
+	measuredDepth = flag.Int("measured-requests", inflightCount, "requests in flight in TestGuestGap, a multiple of 4")
+	downtimeLimit = flag.String("measured-downtime", "10", "milliseconds for virsh migrate-setmaxdowntime in TestGuestGap")
+)
 
-// TestGuestGap prints what an outside client sees of migrations by virsh with every queue full. It asserts no speed.
+// TestGuestGap prints what an outside client sees of migrations by virsh. It asserts no speed.
 func TestGuestGap(t *testing.T) {
 	if *measuredCount == 0 {
 		t.Skip("it needs -measured-migrations and idle cores")
@@ -32,7 +36,7 @@ func TestGuestGap(t *testing.T) {
 		d := c.createDomain("database")
 		d.boot()
 		c.setStorageLatency(storageLatency)
-		d.startFio(16)
+		d.startFio(16, getDepthFlag())
 		d.measureMigrations()
 		d.stopFio()
 	})
@@ -48,22 +52,28 @@ func TestGuestGap(t *testing.T) {
 		}
 		d.define(d.host, strings.Replace(d.xml, "</qemu:commandline>", arguments+"</qemu:commandline>", 1))
 		d.boot()
-		d.startFio(16, "--do_verify=0") // null-co keeps no data.
+		d.startFio(16, getDepthFlag(), "--do_verify=0") // null-co keeps no data.
 		d.measureMigrations()
 	})
 }
 
+func getDepthFlag() string { return fmt.Sprint("--iodepth=", *measuredDepth/4) }
+
 func (d *domain) measureMigrations() {
-	d.WaitUntil("every queue is full", func() bool { return d.countInflight() == inflightCount })
+	d.WaitUntil("every request is in flight", func() bool { return d.countInflight() == *measuredDepth })
 	echo, heartbeat := d.startEchoClient(), d.startHeartbeat()
 	var gaps, roundTrips []time.Duration
+	time.Sleep(settlingTime)
+	_, _ = echo.takeLongest(), heartbeat.takeLongest()
 	for range *measuredCount {
-		d.host.runVirsh("migrate-setmaxdowntime", d.name, "10")
-		_, _ = echo.takeLongest(), heartbeat.takeLongest()
+		d.host.runVirsh("migrate-setmaxdowntime", d.name, *downtimeLimit)
 		d.host.runVirsh(d.listMigrateArguments(d.getOtherHost().getURI(), "--p2p")...)
 		d.host = d.getOtherHost()
 		time.Sleep(settlingTime)
 		gaps, roundTrips = append(gaps, heartbeat.takeLongest()), append(roundTrips, echo.takeLongest())
+		if last := len(gaps) - 1; roundTrips[last] > gaps[last]+120*time.Millisecond {
+			d.T.Logf("migration %d: a gap of %s, and an echo of %s", last, gaps[last], roundTrips[last])
+		}
 	}
 	echo.stop()
 	heartbeat.stop()
