@@ -49,3 +49,7 @@ A follower whose etcd member was cut off never saw the leader's last writes, so 
 ## An attempt that ended before the restore
 
 An open attempt whose source had no copy showed its VM as `running` on the destination, because the source's result is normally the next message. Restored records can have an attempt whose result never comes, so a stopped VM showed as `running` for 15 s. It now shows as `unknown` until the source has reported a handoff or the destination a copy. The first test passed on the old code: a destination that still remembers the VM's end reports it, so the fault needs a reboot or a second move.
+
+## A released source that is the owner again
+
+One of 50,000 simulated seeds ended with a VM that was `running` for good without a guest. The destination's guest had died at once, and its host then lost power, so the source stayed released. After a confirmation of the records, the source's copy was accepted as the owner again, and "arrived and active" was taken to mean that the destination runs it. That now also needs the owner's grant to be the attempt's or later. The VM shows as `paused`, with `migration resolve` as its remedy.

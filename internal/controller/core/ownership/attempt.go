@@ -85,8 +85,10 @@ func FindOutcome(vm *record.Vm, attempt *record.Attempt, destination *record.Hos
 // GetOpenState returns the state of an attempt that has no outcome yet.
 func GetOpenState(vm *record.Vm, attempt *record.Attempt, source Host, isSourceSettled bool) apiv1.MigrationState {
 	migration := attempt.Migration
+	// Restored records take a released source as the owner again if the destination's copy has ended.
+	isRunningAfterArrival := attempt.HasArrived && vm.IsActive && vm.Owner.GrantNumber >= migration.GrantNumber
 	switch {
-	case attempt.HasArrived && vm.IsActive || IsHandedOver(attempt):
+	case isRunningAfterArrival || IsHandedOver(attempt):
 		return finishing
 	case isSourceSettled:
 		return inDoubt
