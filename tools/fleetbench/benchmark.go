@@ -205,6 +205,7 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	printFigure("real", "%d controllers with etcd, %d hosts, %d guests, 3 store nodes", b.controllerCount, b.realHostCount, guestsPerHost*b.realHostCount)
 	printFigure("simulated, each with its own TLS stream", "%d hosts, %d VMs, %d store nodes, %d segments, %d cells",
 		b.hostCount, seeded.vmCount, b.getStoreCount(), seeded.segmentCount, seeded.layout.GetCount())
+	printFigure("pairs of store nodes that share a segment", "%.1f%%", 200*float64(seeded.storePairCount)/float64(b.getStoreCount()*(b.getStoreCount()-1)))
 	if err := b.waitForAllNodes(ctx); err != nil {
 		return err
 	}

@@ -53,11 +53,11 @@ func verifyInsecurely(_, _ []byte) bool { return true }
 // seeder has the records of a fleet in which every VM has been stopped once and runs again.
 type seeder struct {
 	settings
-	layout                cells.Layout
-	cells                 []*cellSeeder
-	stores                []*simhost.Store
-	records               []record.Change
-	vmCount, segmentCount int
+	layout                                cells.Layout
+	cells                                 []*cellSeeder
+	stores                                []*simhost.Store
+	records                               []record.Change
+	vmCount, segmentCount, storePairCount int
 }
 
 // cellSeeder places the disks of one cell. The cells share no store node, so they run in parallel.
@@ -66,7 +66,9 @@ type cellSeeder struct {
 	planner *diskplan.Planner
 	vms     []*record.Vm
 	disks   []*segments.Disk
-	records []record.Change
+	// storePairs has each two store nodes that share a segment, ordered by name.
+	storePairs map[[2]string]bool
+	records    []record.Change
 }
 
 // seedNodes adds the nodes to world, and builds all records.
@@ -74,7 +76,7 @@ func seedNodes(world *simhost.World, config settings) (*seeder, error) {
 	s := &seeder{settings: config, layout: cells.NewLayout(config.hostCount+config.realHostCount, 0)}
 	for range s.layout.GetCount() {
 		random := rand.New(rand.NewPCG(world.Random.Uint64(), 0))
-		s.cells = append(s.cells, &cellSeeder{random: random, planner: diskplan.New(random)})
+		s.cells = append(s.cells, &cellSeeder{random: random, planner: diskplan.New(random), storePairs: map[[2]string]bool{}})
 	}
 	for index := range s.getStoreCount() {
 		store := world.AddStore(formatStoreName(index), diskplan.FormatRack(index, s.getStoreCount()))
@@ -97,6 +99,7 @@ func seedNodes(world *simhost.World, config settings) (*seeder, error) {
 	err := group.Wait()
 	for _, cell := range s.cells {
 		s.records, cell.records = append(s.records, cell.records...), nil
+		s.storePairCount += len(cell.storePairs)
 		for _, disk := range cell.disks {
 			s.segmentCount += len(disk.Segments)
 		}
@@ -149,12 +152,22 @@ func (c *cellSeeder) placeDisks(diskBytes uint64) error {
 			if err != nil {
 				return fmt.Errorf("place disk %d of %s: %w", index, v.Spec.Name, err)
 			}
+			c.addStorePairs(disk)
 			v.Spec.Disks = append(v.Spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name, SizeBytes: sizeBytes, QueueCount: 8, QueueDepth: 128})
 			c.disks, c.records = append(c.disks, disk), append(c.records, record.Encode(disk.Disk))
 		}
 		c.records = append(c.records, record.Encode(v))
 	}
 	return nil
+}
+
+func (c *cellSeeder) addStorePairs(disk *segments.Disk) {
+	for _, segment := range disk.Segments {
+		for slot, member := range segment.Members {
+			peer := segment.Members[(slot+1)%vdisk.ReplicaCount]
+			c.storePairs[[2]string{min(member.Store, peer.Store), max(member.Store, peer.Store)}] = true
+		}
+	}
 }
 
 // fillNodes gives the simulated nodes their replicas and their running VMs.
