@@ -36,6 +36,4 @@ A node below 90% of its share takes the largest segments of one copyset at a tim
 
 ## Not built
 
-**Cells.** They bound a node's links only if VM placement also prefers them. Without them a node of the target fleet has about 4,270 replicas, and so at most that many hosts, but a fleet of only 4 TiB disks would have 11,500.
-
-**Indexes that followers keep.** A new leader still visits every segment once, in 2.2 to 3.9 s at a tenth of the fleet on this machine. A restart of every store node also splits every group until its replicas are verified.
+**Indexes that followers keep.** A new leader still visits every segment once, [in parallel](../measurements/full-fleet.md). A restart of every store node also splits every group until its replicas are verified.

@@ -1,6 +1,6 @@
 # Hosts that share too little CPU time reconnect without end
 
-**Found by** the [fleet benchmark](../../measurements/fleet-scale.md#a-wave-stalled), with 10,000 simulated hosts on 3 CPUs. The known issue is `overloaded-hosts-reconnect-forever`.
+**Found by** the [fleet benchmark](../../measurements/fleet-scale.md#a-wave-stalled), with 10,000 simulated hosts on 3 CPUs.
 
 **Cause.** After a failover the handshakes delay the heartbeats of other hosts beyond the timeout of 6 s. Those hosts dial again, and a handshake that times out has still used the CPU.
 
@@ -13,6 +13,6 @@
 | Up to 16 s, also after a silent dial | 0 | 0 | 111 to 125 | 119 to 129 |
 | Up to 64 s, after both | 0 | 0 | 0 | 78 to 91 |
 
-**Open.** A delay only raises the load at which the loop starts, since its maximum must grow with that load. A node cannot tell a silent dial from a partition, so it would also return that much later from one, and a patched host that is disconnected for 30 s halts its wave. Real hosts have their own CPUs, so the change was dropped.
+**Fix.** That delay only raised the load at which the loop starts, and was dropped. The [later backoff](../../decisions/reconnect-backoff.md) ends the loop.
 
-**Tests.** `TestHostsThatLackCPUTimeStopReconnecting`, which is expected to fail, and its control `TestHostsWithEnoughCPUTimeStopReconnecting`.
+**Tests.** `TestHostsThatLackCPUTimeStopReconnecting` and its control `TestHostsWithEnoughCPUTimeStopReconnecting`.
