@@ -915,6 +915,105 @@ func (x *ControllerStatus) GetNodeCount() uint32 {
 	return 0
 }
 
+// A repeated call also revokes the certificates that were issued in between.
+type RevokeCertificatesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "host", "store", "operator" or "viewer".
+	Role string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Hexadecimal. Empty revokes every certificate of this role and name that was issued until now.
+	SerialNumber  string `protobuf:"bytes,3,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCertificatesRequest) Reset() {
+	*x = RevokeCertificatesRequest{}
+	mi := &file_api_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCertificatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCertificatesRequest) ProtoMessage() {}
+
+func (x *RevokeCertificatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCertificatesRequest.ProtoReflect.Descriptor instead.
+func (*RevokeCertificatesRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RevokeCertificatesRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *RevokeCertificatesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeCertificatesRequest) GetSerialNumber() string {
+	if x != nil {
+		return x.SerialNumber
+	}
+	return ""
+}
+
+type RevokeCertificatesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCertificatesResponse) Reset() {
+	*x = RevokeCertificatesResponse{}
+	mi := &file_api_v1_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCertificatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCertificatesResponse) ProtoMessage() {}
+
+func (x *RevokeCertificatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCertificatesResponse.ProtoReflect.Descriptor instead.
+func (*RevokeCertificatesResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
 var File_api_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_api_v1_cluster_proto_rawDesc = "" +
@@ -991,7 +1090,12 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\tis_leader\x18\x03 \x01(\bR\bisLeader\x12!\n" +
 	"\fis_connected\x18\x04 \x01(\bR\visConnected\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x05 \x01(\rR\tnodeCount*\xb3\x01\n" +
+	"node_count\x18\x05 \x01(\rR\tnodeCount\"h\n" +
+	"\x19RevokeCertificatesRequest\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
+	"\rserial_number\x18\x03 \x01(\tR\fserialNumber\"\x1c\n" +
+	"\x1aRevokeCertificatesResponse*\xb3\x01\n" +
 	"\fRecordsState\x12\x1d\n" +
 	"\x19RECORDS_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12RECORDS_STATE_OPEN\x10\x01\x12$\n" +
@@ -1019,19 +1123,21 @@ func file_api_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_v1_cluster_proto_goTypes = []any{
-	(RecordsState)(0),               // 0: drainless.v1.RecordsState
-	(WitnessState)(0),               // 1: drainless.v1.WitnessState
-	(*GetLeaderRequest)(nil),        // 2: drainless.v1.GetLeaderRequest
-	(*GetLeaderResponse)(nil),       // 3: drainless.v1.GetLeaderResponse
-	(*GetClusterStatusRequest)(nil), // 4: drainless.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 5: drainless.v1.ClusterStatus
-	(*ReconcileClusterRequest)(nil), // 6: drainless.v1.ReconcileClusterRequest
-	(*Reconciliation)(nil),          // 7: drainless.v1.Reconciliation
-	(*WitnessStatus)(nil),           // 8: drainless.v1.WitnessStatus
-	(*FeatureStatus)(nil),           // 9: drainless.v1.FeatureStatus
-	(*ControllerStatus)(nil),        // 10: drainless.v1.ControllerStatus
+	(RecordsState)(0),                  // 0: drainless.v1.RecordsState
+	(WitnessState)(0),                  // 1: drainless.v1.WitnessState
+	(*GetLeaderRequest)(nil),           // 2: drainless.v1.GetLeaderRequest
+	(*GetLeaderResponse)(nil),          // 3: drainless.v1.GetLeaderResponse
+	(*GetClusterStatusRequest)(nil),    // 4: drainless.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),              // 5: drainless.v1.ClusterStatus
+	(*ReconcileClusterRequest)(nil),    // 6: drainless.v1.ReconcileClusterRequest
+	(*Reconciliation)(nil),             // 7: drainless.v1.Reconciliation
+	(*WitnessStatus)(nil),              // 8: drainless.v1.WitnessStatus
+	(*FeatureStatus)(nil),              // 9: drainless.v1.FeatureStatus
+	(*ControllerStatus)(nil),           // 10: drainless.v1.ControllerStatus
+	(*RevokeCertificatesRequest)(nil),  // 11: drainless.v1.RevokeCertificatesRequest
+	(*RevokeCertificatesResponse)(nil), // 12: drainless.v1.RevokeCertificatesResponse
 }
 var file_api_v1_cluster_proto_depIdxs = []int32{
 	10, // 0: drainless.v1.ClusterStatus.controllers:type_name -> drainless.v1.ControllerStatus
@@ -1058,7 +1164,7 @@ func file_api_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_cluster_proto_rawDesc), len(file_api_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1340,6 +1340,147 @@ func (x *UpdateDiskRequest) GetMaxBytesPerSecond() uint64 {
 	return 0
 }
 
+// The answer comes once a running VM has the device. After ABORTED, the VM shows whether it has the disk.
+type AttachDiskRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The VM.
+	Name     string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	DiskName string `protobuf:"bytes,3,opt,name=disk_name,json=diskName,proto3" json:"disk_name,omitempty"`
+	// Zero selects the value of the VM's first disk.
+	QueueCount    uint32 `protobuf:"varint,4,opt,name=queue_count,json=queueCount,proto3" json:"queue_count,omitempty"`
+	QueueDepth    uint32 `protobuf:"varint,5,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachDiskRequest) Reset() {
+	*x = AttachDiskRequest{}
+	mi := &file_api_v1_disk_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachDiskRequest) ProtoMessage() {}
+
+func (x *AttachDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachDiskRequest.ProtoReflect.Descriptor instead.
+func (*AttachDiskRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AttachDiskRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *AttachDiskRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AttachDiskRequest) GetDiskName() string {
+	if x != nil {
+		return x.DiskName
+	}
+	return ""
+}
+
+func (x *AttachDiskRequest) GetQueueCount() uint32 {
+	if x != nil {
+		return x.QueueCount
+	}
+	return 0
+}
+
+func (x *AttachDiskRequest) GetQueueDepth() uint32 {
+	if x != nil {
+		return x.QueueDepth
+	}
+	return 0
+}
+
+// The answer comes once a running guest has released the disk. After ABORTED the request stays pending.
+type DetachDiskRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The VM.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	DiskName      string `protobuf:"bytes,3,opt,name=disk_name,json=diskName,proto3" json:"disk_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DetachDiskRequest) Reset() {
+	*x = DetachDiskRequest{}
+	mi := &file_api_v1_disk_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DetachDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DetachDiskRequest) ProtoMessage() {}
+
+func (x *DetachDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_disk_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DetachDiskRequest.ProtoReflect.Descriptor instead.
+func (*DetachDiskRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_disk_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DetachDiskRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DetachDiskRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DetachDiskRequest) GetDiskName() string {
+	if x != nil {
+		return x.DiskName
+	}
+	return ""
+}
+
 var File_api_v1_disk_proto protoreflect.FileDescriptor
 
 const file_api_v1_disk_proto_rawDesc = "" +
@@ -1456,7 +1597,21 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\x14max_bytes_per_second\x18\x05 \x01(\x04H\x02R\x11maxBytesPerSecond\x88\x01\x01B\r\n" +
 	"\v_size_bytesB\v\n" +
 	"\t_max_iopsB\x17\n" +
-	"\x15_max_bytes_per_secondB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x15_max_bytes_per_second\"\xa5\x01\n" +
+	"\x11AttachDiskRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tdisk_name\x18\x03 \x01(\tR\bdiskName\x12\x1f\n" +
+	"\vqueue_count\x18\x04 \x01(\rR\n" +
+	"queueCount\x12\x1f\n" +
+	"\vqueue_depth\x18\x05 \x01(\rR\n" +
+	"queueDepth\"c\n" +
+	"\x11DetachDiskRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tdisk_name\x18\x03 \x01(\tR\bdiskNameB\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_disk_proto_rawDescOnce sync.Once
@@ -1470,7 +1625,7 @@ func file_api_v1_disk_proto_rawDescGZIP() []byte {
 	return file_api_v1_disk_proto_rawDescData
 }
 
-var file_api_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_v1_disk_proto_goTypes = []any{
 	(*Disk)(nil),                    // 0: drainless.v1.Disk
 	(*CreateDiskRequest)(nil),       // 1: drainless.v1.CreateDiskRequest
@@ -1492,14 +1647,16 @@ var file_api_v1_disk_proto_goTypes = []any{
 	(*ListOrphanDisksResponse)(nil), // 17: drainless.v1.ListOrphanDisksResponse
 	(*AdoptDiskRequest)(nil),        // 18: drainless.v1.AdoptDiskRequest
 	(*UpdateDiskRequest)(nil),       // 19: drainless.v1.UpdateDiskRequest
-	(*Page)(nil),                    // 20: drainless.v1.Page
+	(*AttachDiskRequest)(nil),       // 20: drainless.v1.AttachDiskRequest
+	(*DetachDiskRequest)(nil),       // 21: drainless.v1.DetachDiskRequest
+	(*Page)(nil),                    // 22: drainless.v1.Page
 }
 var file_api_v1_disk_proto_depIdxs = []int32{
-	20, // 0: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
+	22, // 0: drainless.v1.ListDisksRequest.page:type_name -> drainless.v1.Page
 	0,  // 1: drainless.v1.ListDisksResponse.disks:type_name -> drainless.v1.Disk
 	0,  // 2: drainless.v1.GrantDiskResponse.disk:type_name -> drainless.v1.Disk
 	14, // 3: drainless.v1.RecoveryPlan.segments:type_name -> drainless.v1.SegmentRecovery
-	20, // 4: drainless.v1.ListOrphanDisksRequest.page:type_name -> drainless.v1.Page
+	22, // 4: drainless.v1.ListOrphanDisksRequest.page:type_name -> drainless.v1.Page
 	15, // 5: drainless.v1.ListOrphanDisksResponse.disks:type_name -> drainless.v1.OrphanDisk
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
@@ -1523,7 +1680,7 @@ func file_api_v1_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_disk_proto_rawDesc), len(file_api_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

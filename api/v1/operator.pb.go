@@ -38,11 +38,12 @@ var File_api_v1_operator_proto protoreflect.FileDescriptor
 
 const file_api_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x15api/v1/snapshot.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xb6#\n" +
+	"\x15api/v1/operator.proto\x12\fdrainless.v1\x1a\x14api/v1/cluster.proto\x1a\x11api/v1/disk.proto\x1a\x11api/v1/host.proto\x1a\x16api/v1/migration.proto\x1a\x15api/v1/snapshot.proto\x1a\x12api/v1/store.proto\x1a\x12api/v1/types.proto\x1a\x0fapi/v1/vm.proto\x1a\x11api/v1/wave.proto2\xa1%\n" +
 	"\x0fOperatorService\x12L\n" +
 	"\tGetLeader\x12\x1e.drainless.v1.GetLeaderRequest\x1a\x1f.drainless.v1.GetLeaderResponse\x12V\n" +
 	"\x10GetClusterStatus\x12%.drainless.v1.GetClusterStatusRequest\x1a\x1b.drainless.v1.ClusterStatus\x12W\n" +
-	"\x10ReconcileCluster\x12%.drainless.v1.ReconcileClusterRequest\x1a\x1c.drainless.v1.Reconciliation\x12A\n" +
+	"\x10ReconcileCluster\x12%.drainless.v1.ReconcileClusterRequest\x1a\x1c.drainless.v1.Reconciliation\x12g\n" +
+	"\x12RevokeCertificates\x12'.drainless.v1.RevokeCertificatesRequest\x1a(.drainless.v1.RevokeCertificatesResponse\x12A\n" +
 	"\n" +
 	"CreateDisk\x12\x1f.drainless.v1.CreateDiskRequest\x1a\x12.drainless.v1.Disk\x12L\n" +
 	"\tListDisks\x12\x1e.drainless.v1.ListDisksRequest\x1a\x1f.drainless.v1.ListDisksResponse\x12A\n" +
@@ -65,7 +66,11 @@ const file_api_v1_operator_proto_rawDesc = "" +
 	"\bCreateVm\x12\x1d.drainless.v1.CreateVmRequest\x1a\x10.drainless.v1.Vm\x12F\n" +
 	"\aListVms\x12\x1c.drainless.v1.ListVmsRequest\x1a\x1d.drainless.v1.ListVmsResponse\x125\n" +
 	"\x05GetVm\x12\x1a.drainless.v1.GetVmRequest\x1a\x10.drainless.v1.Vm\x12;\n" +
-	"\bUpdateVm\x12\x1d.drainless.v1.UpdateVmRequest\x1a\x10.drainless.v1.Vm\x12L\n" +
+	"\bUpdateVm\x12\x1d.drainless.v1.UpdateVmRequest\x1a\x10.drainless.v1.Vm\x12?\n" +
+	"\n" +
+	"AttachDisk\x12\x1f.drainless.v1.AttachDiskRequest\x1a\x10.drainless.v1.Vm\x12?\n" +
+	"\n" +
+	"DetachDisk\x12\x1f.drainless.v1.DetachDiskRequest\x1a\x10.drainless.v1.Vm\x12L\n" +
 	"\tMigrateVm\x12\x1e.drainless.v1.MigrateVmRequest\x1a\x1f.drainless.v1.MigrateVmResponse\x127\n" +
 	"\x06StopVm\x12\x1b.drainless.v1.StopVmRequest\x1a\x10.drainless.v1.Vm\x129\n" +
 	"\aStartVm\x12\x1c.drainless.v1.StartVmRequest\x1a\x10.drainless.v1.Vm\x12I\n" +
@@ -109,224 +114,234 @@ var file_api_v1_operator_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),            // 0: drainless.v1.GetLeaderRequest
 	(*GetClusterStatusRequest)(nil),     // 1: drainless.v1.GetClusterStatusRequest
 	(*ReconcileClusterRequest)(nil),     // 2: drainless.v1.ReconcileClusterRequest
-	(*CreateDiskRequest)(nil),           // 3: drainless.v1.CreateDiskRequest
-	(*ListDisksRequest)(nil),            // 4: drainless.v1.ListDisksRequest
-	(*UpdateDiskRequest)(nil),           // 5: drainless.v1.UpdateDiskRequest
-	(*DeleteDiskRequest)(nil),           // 6: drainless.v1.DeleteDiskRequest
-	(*GrantDiskRequest)(nil),            // 7: drainless.v1.GrantDiskRequest
-	(*RenewDiskGrantRequest)(nil),       // 8: drainless.v1.RenewDiskGrantRequest
-	(*ReleaseDiskRequest)(nil),          // 9: drainless.v1.ReleaseDiskRequest
-	(*RecoverDiskRequest)(nil),          // 10: drainless.v1.RecoverDiskRequest
-	(*ListOrphanDisksRequest)(nil),      // 11: drainless.v1.ListOrphanDisksRequest
-	(*AdoptDiskRequest)(nil),            // 12: drainless.v1.AdoptDiskRequest
-	(*CreateSnapshotRequest)(nil),       // 13: drainless.v1.CreateSnapshotRequest
-	(*ListSnapshotsRequest)(nil),        // 14: drainless.v1.ListSnapshotsRequest
-	(*DeleteSnapshotRequest)(nil),       // 15: drainless.v1.DeleteSnapshotRequest
-	(*GrantSnapshotRequest)(nil),        // 16: drainless.v1.GrantSnapshotRequest
-	(*CloneDiskRequest)(nil),            // 17: drainless.v1.CloneDiskRequest
-	(*GetDiskCloneRequest)(nil),         // 18: drainless.v1.GetDiskCloneRequest
-	(*CreateVmRequest)(nil),             // 19: drainless.v1.CreateVmRequest
-	(*ListVmsRequest)(nil),              // 20: drainless.v1.ListVmsRequest
-	(*GetVmRequest)(nil),                // 21: drainless.v1.GetVmRequest
-	(*UpdateVmRequest)(nil),             // 22: drainless.v1.UpdateVmRequest
-	(*MigrateVmRequest)(nil),            // 23: drainless.v1.MigrateVmRequest
-	(*StopVmRequest)(nil),               // 24: drainless.v1.StopVmRequest
-	(*StartVmRequest)(nil),              // 25: drainless.v1.StartVmRequest
-	(*DeleteVmRequest)(nil),             // 26: drainless.v1.DeleteVmRequest
-	(*ControlGuestRequest)(nil),         // 27: drainless.v1.ControlGuestRequest
-	(*ListHostsRequest)(nil),            // 28: drainless.v1.ListHostsRequest
-	(*GetHostRequest)(nil),              // 29: drainless.v1.GetHostRequest
-	(*CordonHostsRequest)(nil),          // 30: drainless.v1.CordonHostsRequest
-	(*UncordonHostsRequest)(nil),        // 31: drainless.v1.UncordonHostsRequest
-	(*DrainHostsRequest)(nil),           // 32: drainless.v1.DrainHostsRequest
-	(*GetDrainRequest)(nil),             // 33: drainless.v1.GetDrainRequest
-	(*ConfirmHostDownRequest)(nil),      // 34: drainless.v1.ConfirmHostDownRequest
-	(*RemoveHostRequest)(nil),           // 35: drainless.v1.RemoveHostRequest
-	(*ApproveHostsRequest)(nil),         // 36: drainless.v1.ApproveHostsRequest
-	(*WaitForSafeHostsRequest)(nil),     // 37: drainless.v1.WaitForSafeHostsRequest
-	(*PlanWaveRequest)(nil),             // 38: drainless.v1.PlanWaveRequest
-	(*StartWaveRequest)(nil),            // 39: drainless.v1.StartWaveRequest
-	(*GetWaveRequest)(nil),              // 40: drainless.v1.GetWaveRequest
-	(*ListWavesRequest)(nil),            // 41: drainless.v1.ListWavesRequest
-	(*ControlWaveRequest)(nil),          // 42: drainless.v1.ControlWaveRequest
-	(*ListWaveHostsRequest)(nil),        // 43: drainless.v1.ListWaveHostsRequest
-	(*ClaimWaveHostsRequest)(nil),       // 44: drainless.v1.ClaimWaveHostsRequest
-	(*ExchangeWaveNoticesRequest)(nil),  // 45: drainless.v1.ExchangeWaveNoticesRequest
-	(*AcknowledgePatchRequest)(nil),     // 46: drainless.v1.AcknowledgePatchRequest
-	(*ListMigrationsRequest)(nil),       // 47: drainless.v1.ListMigrationsRequest
-	(*GetMigrationRequest)(nil),         // 48: drainless.v1.GetMigrationRequest
-	(*CancelMigrationRequest)(nil),      // 49: drainless.v1.CancelMigrationRequest
-	(*ResolveMigrationRequest)(nil),     // 50: drainless.v1.ResolveMigrationRequest
-	(*ListStoresRequest)(nil),           // 51: drainless.v1.ListStoresRequest
-	(*AddStoreRequest)(nil),             // 52: drainless.v1.AddStoreRequest
-	(*RemoveStoreRequest)(nil),          // 53: drainless.v1.RemoveStoreRequest
-	(*SetStoreMaintenanceRequest)(nil),  // 54: drainless.v1.SetStoreMaintenanceRequest
-	(*ConfirmStoreEmptyRequest)(nil),    // 55: drainless.v1.ConfirmStoreEmptyRequest
-	(*ConfirmStoreDownRequest)(nil),     // 56: drainless.v1.ConfirmStoreDownRequest
-	(*AbandonStoreRequest)(nil),         // 57: drainless.v1.AbandonStoreRequest
-	(*GetLeaderResponse)(nil),           // 58: drainless.v1.GetLeaderResponse
-	(*ClusterStatus)(nil),               // 59: drainless.v1.ClusterStatus
-	(*Reconciliation)(nil),              // 60: drainless.v1.Reconciliation
-	(*Disk)(nil),                        // 61: drainless.v1.Disk
-	(*ListDisksResponse)(nil),           // 62: drainless.v1.ListDisksResponse
-	(*DeleteDiskResponse)(nil),          // 63: drainless.v1.DeleteDiskResponse
-	(*GrantDiskResponse)(nil),           // 64: drainless.v1.GrantDiskResponse
-	(*RenewDiskGrantResponse)(nil),      // 65: drainless.v1.RenewDiskGrantResponse
-	(*ReleaseDiskResponse)(nil),         // 66: drainless.v1.ReleaseDiskResponse
-	(*RecoveryPlan)(nil),                // 67: drainless.v1.RecoveryPlan
-	(*ListOrphanDisksResponse)(nil),     // 68: drainless.v1.ListOrphanDisksResponse
-	(*Snapshot)(nil),                    // 69: drainless.v1.Snapshot
-	(*ListSnapshotsResponse)(nil),       // 70: drainless.v1.ListSnapshotsResponse
-	(*DeleteSnapshotResponse)(nil),      // 71: drainless.v1.DeleteSnapshotResponse
-	(*GrantSnapshotResponse)(nil),       // 72: drainless.v1.GrantSnapshotResponse
-	(*DiskClone)(nil),                   // 73: drainless.v1.DiskClone
-	(*Vm)(nil),                          // 74: drainless.v1.Vm
-	(*ListVmsResponse)(nil),             // 75: drainless.v1.ListVmsResponse
-	(*MigrateVmResponse)(nil),           // 76: drainless.v1.MigrateVmResponse
-	(*DeleteVmResponse)(nil),            // 77: drainless.v1.DeleteVmResponse
-	(*GuestStatus)(nil),                 // 78: drainless.v1.GuestStatus
-	(*ListHostsResponse)(nil),           // 79: drainless.v1.ListHostsResponse
-	(*Host)(nil),                        // 80: drainless.v1.Host
-	(*CordonHostsResponse)(nil),         // 81: drainless.v1.CordonHostsResponse
-	(*UncordonHostsResponse)(nil),       // 82: drainless.v1.UncordonHostsResponse
-	(*Drain)(nil),                       // 83: drainless.v1.Drain
-	(*RemoveHostResponse)(nil),          // 84: drainless.v1.RemoveHostResponse
-	(*ApproveHostsResponse)(nil),        // 85: drainless.v1.ApproveHostsResponse
-	(*WaitForSafeHostsResponse)(nil),    // 86: drainless.v1.WaitForSafeHostsResponse
-	(*WavePlan)(nil),                    // 87: drainless.v1.WavePlan
-	(*Wave)(nil),                        // 88: drainless.v1.Wave
-	(*ListWavesResponse)(nil),           // 89: drainless.v1.ListWavesResponse
-	(*ListWaveHostsResponse)(nil),       // 90: drainless.v1.ListWaveHostsResponse
-	(*ClaimWaveHostsResponse)(nil),      // 91: drainless.v1.ClaimWaveHostsResponse
-	(*ExchangeWaveNoticesResponse)(nil), // 92: drainless.v1.ExchangeWaveNoticesResponse
-	(*AcknowledgePatchResponse)(nil),    // 93: drainless.v1.AcknowledgePatchResponse
-	(*ListMigrationsResponse)(nil),      // 94: drainless.v1.ListMigrationsResponse
-	(*Migration)(nil),                   // 95: drainless.v1.Migration
-	(*ListStoresResponse)(nil),          // 96: drainless.v1.ListStoresResponse
-	(*Store)(nil),                       // 97: drainless.v1.Store
+	(*RevokeCertificatesRequest)(nil),   // 3: drainless.v1.RevokeCertificatesRequest
+	(*CreateDiskRequest)(nil),           // 4: drainless.v1.CreateDiskRequest
+	(*ListDisksRequest)(nil),            // 5: drainless.v1.ListDisksRequest
+	(*UpdateDiskRequest)(nil),           // 6: drainless.v1.UpdateDiskRequest
+	(*DeleteDiskRequest)(nil),           // 7: drainless.v1.DeleteDiskRequest
+	(*GrantDiskRequest)(nil),            // 8: drainless.v1.GrantDiskRequest
+	(*RenewDiskGrantRequest)(nil),       // 9: drainless.v1.RenewDiskGrantRequest
+	(*ReleaseDiskRequest)(nil),          // 10: drainless.v1.ReleaseDiskRequest
+	(*RecoverDiskRequest)(nil),          // 11: drainless.v1.RecoverDiskRequest
+	(*ListOrphanDisksRequest)(nil),      // 12: drainless.v1.ListOrphanDisksRequest
+	(*AdoptDiskRequest)(nil),            // 13: drainless.v1.AdoptDiskRequest
+	(*CreateSnapshotRequest)(nil),       // 14: drainless.v1.CreateSnapshotRequest
+	(*ListSnapshotsRequest)(nil),        // 15: drainless.v1.ListSnapshotsRequest
+	(*DeleteSnapshotRequest)(nil),       // 16: drainless.v1.DeleteSnapshotRequest
+	(*GrantSnapshotRequest)(nil),        // 17: drainless.v1.GrantSnapshotRequest
+	(*CloneDiskRequest)(nil),            // 18: drainless.v1.CloneDiskRequest
+	(*GetDiskCloneRequest)(nil),         // 19: drainless.v1.GetDiskCloneRequest
+	(*CreateVmRequest)(nil),             // 20: drainless.v1.CreateVmRequest
+	(*ListVmsRequest)(nil),              // 21: drainless.v1.ListVmsRequest
+	(*GetVmRequest)(nil),                // 22: drainless.v1.GetVmRequest
+	(*UpdateVmRequest)(nil),             // 23: drainless.v1.UpdateVmRequest
+	(*AttachDiskRequest)(nil),           // 24: drainless.v1.AttachDiskRequest
+	(*DetachDiskRequest)(nil),           // 25: drainless.v1.DetachDiskRequest
+	(*MigrateVmRequest)(nil),            // 26: drainless.v1.MigrateVmRequest
+	(*StopVmRequest)(nil),               // 27: drainless.v1.StopVmRequest
+	(*StartVmRequest)(nil),              // 28: drainless.v1.StartVmRequest
+	(*DeleteVmRequest)(nil),             // 29: drainless.v1.DeleteVmRequest
+	(*ControlGuestRequest)(nil),         // 30: drainless.v1.ControlGuestRequest
+	(*ListHostsRequest)(nil),            // 31: drainless.v1.ListHostsRequest
+	(*GetHostRequest)(nil),              // 32: drainless.v1.GetHostRequest
+	(*CordonHostsRequest)(nil),          // 33: drainless.v1.CordonHostsRequest
+	(*UncordonHostsRequest)(nil),        // 34: drainless.v1.UncordonHostsRequest
+	(*DrainHostsRequest)(nil),           // 35: drainless.v1.DrainHostsRequest
+	(*GetDrainRequest)(nil),             // 36: drainless.v1.GetDrainRequest
+	(*ConfirmHostDownRequest)(nil),      // 37: drainless.v1.ConfirmHostDownRequest
+	(*RemoveHostRequest)(nil),           // 38: drainless.v1.RemoveHostRequest
+	(*ApproveHostsRequest)(nil),         // 39: drainless.v1.ApproveHostsRequest
+	(*WaitForSafeHostsRequest)(nil),     // 40: drainless.v1.WaitForSafeHostsRequest
+	(*PlanWaveRequest)(nil),             // 41: drainless.v1.PlanWaveRequest
+	(*StartWaveRequest)(nil),            // 42: drainless.v1.StartWaveRequest
+	(*GetWaveRequest)(nil),              // 43: drainless.v1.GetWaveRequest
+	(*ListWavesRequest)(nil),            // 44: drainless.v1.ListWavesRequest
+	(*ControlWaveRequest)(nil),          // 45: drainless.v1.ControlWaveRequest
+	(*ListWaveHostsRequest)(nil),        // 46: drainless.v1.ListWaveHostsRequest
+	(*ClaimWaveHostsRequest)(nil),       // 47: drainless.v1.ClaimWaveHostsRequest
+	(*ExchangeWaveNoticesRequest)(nil),  // 48: drainless.v1.ExchangeWaveNoticesRequest
+	(*AcknowledgePatchRequest)(nil),     // 49: drainless.v1.AcknowledgePatchRequest
+	(*ListMigrationsRequest)(nil),       // 50: drainless.v1.ListMigrationsRequest
+	(*GetMigrationRequest)(nil),         // 51: drainless.v1.GetMigrationRequest
+	(*CancelMigrationRequest)(nil),      // 52: drainless.v1.CancelMigrationRequest
+	(*ResolveMigrationRequest)(nil),     // 53: drainless.v1.ResolveMigrationRequest
+	(*ListStoresRequest)(nil),           // 54: drainless.v1.ListStoresRequest
+	(*AddStoreRequest)(nil),             // 55: drainless.v1.AddStoreRequest
+	(*RemoveStoreRequest)(nil),          // 56: drainless.v1.RemoveStoreRequest
+	(*SetStoreMaintenanceRequest)(nil),  // 57: drainless.v1.SetStoreMaintenanceRequest
+	(*ConfirmStoreEmptyRequest)(nil),    // 58: drainless.v1.ConfirmStoreEmptyRequest
+	(*ConfirmStoreDownRequest)(nil),     // 59: drainless.v1.ConfirmStoreDownRequest
+	(*AbandonStoreRequest)(nil),         // 60: drainless.v1.AbandonStoreRequest
+	(*GetLeaderResponse)(nil),           // 61: drainless.v1.GetLeaderResponse
+	(*ClusterStatus)(nil),               // 62: drainless.v1.ClusterStatus
+	(*Reconciliation)(nil),              // 63: drainless.v1.Reconciliation
+	(*RevokeCertificatesResponse)(nil),  // 64: drainless.v1.RevokeCertificatesResponse
+	(*Disk)(nil),                        // 65: drainless.v1.Disk
+	(*ListDisksResponse)(nil),           // 66: drainless.v1.ListDisksResponse
+	(*DeleteDiskResponse)(nil),          // 67: drainless.v1.DeleteDiskResponse
+	(*GrantDiskResponse)(nil),           // 68: drainless.v1.GrantDiskResponse
+	(*RenewDiskGrantResponse)(nil),      // 69: drainless.v1.RenewDiskGrantResponse
+	(*ReleaseDiskResponse)(nil),         // 70: drainless.v1.ReleaseDiskResponse
+	(*RecoveryPlan)(nil),                // 71: drainless.v1.RecoveryPlan
+	(*ListOrphanDisksResponse)(nil),     // 72: drainless.v1.ListOrphanDisksResponse
+	(*Snapshot)(nil),                    // 73: drainless.v1.Snapshot
+	(*ListSnapshotsResponse)(nil),       // 74: drainless.v1.ListSnapshotsResponse
+	(*DeleteSnapshotResponse)(nil),      // 75: drainless.v1.DeleteSnapshotResponse
+	(*GrantSnapshotResponse)(nil),       // 76: drainless.v1.GrantSnapshotResponse
+	(*DiskClone)(nil),                   // 77: drainless.v1.DiskClone
+	(*Vm)(nil),                          // 78: drainless.v1.Vm
+	(*ListVmsResponse)(nil),             // 79: drainless.v1.ListVmsResponse
+	(*MigrateVmResponse)(nil),           // 80: drainless.v1.MigrateVmResponse
+	(*DeleteVmResponse)(nil),            // 81: drainless.v1.DeleteVmResponse
+	(*GuestStatus)(nil),                 // 82: drainless.v1.GuestStatus
+	(*ListHostsResponse)(nil),           // 83: drainless.v1.ListHostsResponse
+	(*Host)(nil),                        // 84: drainless.v1.Host
+	(*CordonHostsResponse)(nil),         // 85: drainless.v1.CordonHostsResponse
+	(*UncordonHostsResponse)(nil),       // 86: drainless.v1.UncordonHostsResponse
+	(*Drain)(nil),                       // 87: drainless.v1.Drain
+	(*RemoveHostResponse)(nil),          // 88: drainless.v1.RemoveHostResponse
+	(*ApproveHostsResponse)(nil),        // 89: drainless.v1.ApproveHostsResponse
+	(*WaitForSafeHostsResponse)(nil),    // 90: drainless.v1.WaitForSafeHostsResponse
+	(*WavePlan)(nil),                    // 91: drainless.v1.WavePlan
+	(*Wave)(nil),                        // 92: drainless.v1.Wave
+	(*ListWavesResponse)(nil),           // 93: drainless.v1.ListWavesResponse
+	(*ListWaveHostsResponse)(nil),       // 94: drainless.v1.ListWaveHostsResponse
+	(*ClaimWaveHostsResponse)(nil),      // 95: drainless.v1.ClaimWaveHostsResponse
+	(*ExchangeWaveNoticesResponse)(nil), // 96: drainless.v1.ExchangeWaveNoticesResponse
+	(*AcknowledgePatchResponse)(nil),    // 97: drainless.v1.AcknowledgePatchResponse
+	(*ListMigrationsResponse)(nil),      // 98: drainless.v1.ListMigrationsResponse
+	(*Migration)(nil),                   // 99: drainless.v1.Migration
+	(*ListStoresResponse)(nil),          // 100: drainless.v1.ListStoresResponse
+	(*Store)(nil),                       // 101: drainless.v1.Store
 }
 var file_api_v1_operator_proto_depIdxs = []int32{
-	0,  // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
-	1,  // 1: drainless.v1.OperatorService.GetClusterStatus:input_type -> drainless.v1.GetClusterStatusRequest
-	2,  // 2: drainless.v1.OperatorService.ReconcileCluster:input_type -> drainless.v1.ReconcileClusterRequest
-	3,  // 3: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
-	4,  // 4: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
-	5,  // 5: drainless.v1.OperatorService.UpdateDisk:input_type -> drainless.v1.UpdateDiskRequest
-	6,  // 6: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
-	7,  // 7: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
-	8,  // 8: drainless.v1.OperatorService.RenewDiskGrant:input_type -> drainless.v1.RenewDiskGrantRequest
-	9,  // 9: drainless.v1.OperatorService.ReleaseDisk:input_type -> drainless.v1.ReleaseDiskRequest
-	10, // 10: drainless.v1.OperatorService.RecoverDisk:input_type -> drainless.v1.RecoverDiskRequest
-	11, // 11: drainless.v1.OperatorService.ListOrphanDisks:input_type -> drainless.v1.ListOrphanDisksRequest
-	12, // 12: drainless.v1.OperatorService.AdoptDisk:input_type -> drainless.v1.AdoptDiskRequest
-	13, // 13: drainless.v1.OperatorService.CreateSnapshot:input_type -> drainless.v1.CreateSnapshotRequest
-	14, // 14: drainless.v1.OperatorService.ListSnapshots:input_type -> drainless.v1.ListSnapshotsRequest
-	15, // 15: drainless.v1.OperatorService.DeleteSnapshot:input_type -> drainless.v1.DeleteSnapshotRequest
-	16, // 16: drainless.v1.OperatorService.GrantSnapshot:input_type -> drainless.v1.GrantSnapshotRequest
-	17, // 17: drainless.v1.OperatorService.CloneDisk:input_type -> drainless.v1.CloneDiskRequest
-	18, // 18: drainless.v1.OperatorService.GetDiskClone:input_type -> drainless.v1.GetDiskCloneRequest
-	19, // 19: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
-	20, // 20: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
-	21, // 21: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
-	22, // 22: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
-	23, // 23: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
-	24, // 24: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
-	25, // 25: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
-	26, // 26: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
-	27, // 27: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
-	28, // 28: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
-	29, // 29: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
-	30, // 30: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
-	31, // 31: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
-	32, // 32: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
-	33, // 33: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
-	34, // 34: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
-	35, // 35: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
-	36, // 36: drainless.v1.OperatorService.ApproveHosts:input_type -> drainless.v1.ApproveHostsRequest
-	37, // 37: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
-	38, // 38: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
-	39, // 39: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
-	40, // 40: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
-	41, // 41: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
-	42, // 42: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
-	43, // 43: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
-	44, // 44: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
-	45, // 45: drainless.v1.OperatorService.ExchangeWaveNotices:input_type -> drainless.v1.ExchangeWaveNoticesRequest
-	46, // 46: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
-	47, // 47: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
-	48, // 48: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
-	49, // 49: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
-	50, // 50: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
-	51, // 51: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
-	52, // 52: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
-	53, // 53: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
-	54, // 54: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
-	55, // 55: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
-	56, // 56: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
-	57, // 57: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
-	58, // 58: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
-	59, // 59: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
-	60, // 60: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
-	61, // 61: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
-	62, // 62: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
-	61, // 63: drainless.v1.OperatorService.UpdateDisk:output_type -> drainless.v1.Disk
-	63, // 64: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
-	64, // 65: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
-	65, // 66: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
-	66, // 67: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
-	67, // 68: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
-	68, // 69: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
-	61, // 70: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
-	69, // 71: drainless.v1.OperatorService.CreateSnapshot:output_type -> drainless.v1.Snapshot
-	70, // 72: drainless.v1.OperatorService.ListSnapshots:output_type -> drainless.v1.ListSnapshotsResponse
-	71, // 73: drainless.v1.OperatorService.DeleteSnapshot:output_type -> drainless.v1.DeleteSnapshotResponse
-	72, // 74: drainless.v1.OperatorService.GrantSnapshot:output_type -> drainless.v1.GrantSnapshotResponse
-	73, // 75: drainless.v1.OperatorService.CloneDisk:output_type -> drainless.v1.DiskClone
-	73, // 76: drainless.v1.OperatorService.GetDiskClone:output_type -> drainless.v1.DiskClone
-	74, // 77: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
-	75, // 78: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
-	74, // 79: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
-	74, // 80: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
-	76, // 81: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
-	74, // 82: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
-	74, // 83: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
-	77, // 84: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
-	78, // 85: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
-	79, // 86: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
-	80, // 87: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
-	81, // 88: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
-	82, // 89: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
-	83, // 90: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
-	83, // 91: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
-	80, // 92: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
-	84, // 93: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
-	85, // 94: drainless.v1.OperatorService.ApproveHosts:output_type -> drainless.v1.ApproveHostsResponse
-	86, // 95: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
-	87, // 96: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
-	88, // 97: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
-	88, // 98: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
-	89, // 99: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
-	88, // 100: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
-	90, // 101: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
-	91, // 102: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
-	92, // 103: drainless.v1.OperatorService.ExchangeWaveNotices:output_type -> drainless.v1.ExchangeWaveNoticesResponse
-	93, // 104: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
-	94, // 105: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
-	95, // 106: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
-	95, // 107: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
-	74, // 108: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
-	96, // 109: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
-	97, // 110: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
-	97, // 111: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
-	97, // 112: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
-	97, // 113: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
-	97, // 114: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
-	97, // 115: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
-	58, // [58:116] is the sub-list for method output_type
-	0,  // [0:58] is the sub-list for method input_type
-	0,  // [0:0] is the sub-list for extension type_name
-	0,  // [0:0] is the sub-list for extension extendee
-	0,  // [0:0] is the sub-list for field type_name
+	0,   // 0: drainless.v1.OperatorService.GetLeader:input_type -> drainless.v1.GetLeaderRequest
+	1,   // 1: drainless.v1.OperatorService.GetClusterStatus:input_type -> drainless.v1.GetClusterStatusRequest
+	2,   // 2: drainless.v1.OperatorService.ReconcileCluster:input_type -> drainless.v1.ReconcileClusterRequest
+	3,   // 3: drainless.v1.OperatorService.RevokeCertificates:input_type -> drainless.v1.RevokeCertificatesRequest
+	4,   // 4: drainless.v1.OperatorService.CreateDisk:input_type -> drainless.v1.CreateDiskRequest
+	5,   // 5: drainless.v1.OperatorService.ListDisks:input_type -> drainless.v1.ListDisksRequest
+	6,   // 6: drainless.v1.OperatorService.UpdateDisk:input_type -> drainless.v1.UpdateDiskRequest
+	7,   // 7: drainless.v1.OperatorService.DeleteDisk:input_type -> drainless.v1.DeleteDiskRequest
+	8,   // 8: drainless.v1.OperatorService.GrantDisk:input_type -> drainless.v1.GrantDiskRequest
+	9,   // 9: drainless.v1.OperatorService.RenewDiskGrant:input_type -> drainless.v1.RenewDiskGrantRequest
+	10,  // 10: drainless.v1.OperatorService.ReleaseDisk:input_type -> drainless.v1.ReleaseDiskRequest
+	11,  // 11: drainless.v1.OperatorService.RecoverDisk:input_type -> drainless.v1.RecoverDiskRequest
+	12,  // 12: drainless.v1.OperatorService.ListOrphanDisks:input_type -> drainless.v1.ListOrphanDisksRequest
+	13,  // 13: drainless.v1.OperatorService.AdoptDisk:input_type -> drainless.v1.AdoptDiskRequest
+	14,  // 14: drainless.v1.OperatorService.CreateSnapshot:input_type -> drainless.v1.CreateSnapshotRequest
+	15,  // 15: drainless.v1.OperatorService.ListSnapshots:input_type -> drainless.v1.ListSnapshotsRequest
+	16,  // 16: drainless.v1.OperatorService.DeleteSnapshot:input_type -> drainless.v1.DeleteSnapshotRequest
+	17,  // 17: drainless.v1.OperatorService.GrantSnapshot:input_type -> drainless.v1.GrantSnapshotRequest
+	18,  // 18: drainless.v1.OperatorService.CloneDisk:input_type -> drainless.v1.CloneDiskRequest
+	19,  // 19: drainless.v1.OperatorService.GetDiskClone:input_type -> drainless.v1.GetDiskCloneRequest
+	20,  // 20: drainless.v1.OperatorService.CreateVm:input_type -> drainless.v1.CreateVmRequest
+	21,  // 21: drainless.v1.OperatorService.ListVms:input_type -> drainless.v1.ListVmsRequest
+	22,  // 22: drainless.v1.OperatorService.GetVm:input_type -> drainless.v1.GetVmRequest
+	23,  // 23: drainless.v1.OperatorService.UpdateVm:input_type -> drainless.v1.UpdateVmRequest
+	24,  // 24: drainless.v1.OperatorService.AttachDisk:input_type -> drainless.v1.AttachDiskRequest
+	25,  // 25: drainless.v1.OperatorService.DetachDisk:input_type -> drainless.v1.DetachDiskRequest
+	26,  // 26: drainless.v1.OperatorService.MigrateVm:input_type -> drainless.v1.MigrateVmRequest
+	27,  // 27: drainless.v1.OperatorService.StopVm:input_type -> drainless.v1.StopVmRequest
+	28,  // 28: drainless.v1.OperatorService.StartVm:input_type -> drainless.v1.StartVmRequest
+	29,  // 29: drainless.v1.OperatorService.DeleteVm:input_type -> drainless.v1.DeleteVmRequest
+	30,  // 30: drainless.v1.OperatorService.ControlGuest:input_type -> drainless.v1.ControlGuestRequest
+	31,  // 31: drainless.v1.OperatorService.ListHosts:input_type -> drainless.v1.ListHostsRequest
+	32,  // 32: drainless.v1.OperatorService.GetHost:input_type -> drainless.v1.GetHostRequest
+	33,  // 33: drainless.v1.OperatorService.CordonHosts:input_type -> drainless.v1.CordonHostsRequest
+	34,  // 34: drainless.v1.OperatorService.UncordonHosts:input_type -> drainless.v1.UncordonHostsRequest
+	35,  // 35: drainless.v1.OperatorService.DrainHosts:input_type -> drainless.v1.DrainHostsRequest
+	36,  // 36: drainless.v1.OperatorService.GetDrain:input_type -> drainless.v1.GetDrainRequest
+	37,  // 37: drainless.v1.OperatorService.ConfirmHostDown:input_type -> drainless.v1.ConfirmHostDownRequest
+	38,  // 38: drainless.v1.OperatorService.RemoveHost:input_type -> drainless.v1.RemoveHostRequest
+	39,  // 39: drainless.v1.OperatorService.ApproveHosts:input_type -> drainless.v1.ApproveHostsRequest
+	40,  // 40: drainless.v1.OperatorService.WaitForSafeHosts:input_type -> drainless.v1.WaitForSafeHostsRequest
+	41,  // 41: drainless.v1.OperatorService.PlanWave:input_type -> drainless.v1.PlanWaveRequest
+	42,  // 42: drainless.v1.OperatorService.StartWave:input_type -> drainless.v1.StartWaveRequest
+	43,  // 43: drainless.v1.OperatorService.GetWave:input_type -> drainless.v1.GetWaveRequest
+	44,  // 44: drainless.v1.OperatorService.ListWaves:input_type -> drainless.v1.ListWavesRequest
+	45,  // 45: drainless.v1.OperatorService.ControlWave:input_type -> drainless.v1.ControlWaveRequest
+	46,  // 46: drainless.v1.OperatorService.ListWaveHosts:input_type -> drainless.v1.ListWaveHostsRequest
+	47,  // 47: drainless.v1.OperatorService.ClaimWaveHosts:input_type -> drainless.v1.ClaimWaveHostsRequest
+	48,  // 48: drainless.v1.OperatorService.ExchangeWaveNotices:input_type -> drainless.v1.ExchangeWaveNoticesRequest
+	49,  // 49: drainless.v1.OperatorService.AcknowledgePatch:input_type -> drainless.v1.AcknowledgePatchRequest
+	50,  // 50: drainless.v1.OperatorService.ListMigrations:input_type -> drainless.v1.ListMigrationsRequest
+	51,  // 51: drainless.v1.OperatorService.GetMigration:input_type -> drainless.v1.GetMigrationRequest
+	52,  // 52: drainless.v1.OperatorService.CancelMigration:input_type -> drainless.v1.CancelMigrationRequest
+	53,  // 53: drainless.v1.OperatorService.ResolveMigration:input_type -> drainless.v1.ResolveMigrationRequest
+	54,  // 54: drainless.v1.OperatorService.ListStores:input_type -> drainless.v1.ListStoresRequest
+	55,  // 55: drainless.v1.OperatorService.AddStore:input_type -> drainless.v1.AddStoreRequest
+	56,  // 56: drainless.v1.OperatorService.RemoveStore:input_type -> drainless.v1.RemoveStoreRequest
+	57,  // 57: drainless.v1.OperatorService.SetStoreMaintenance:input_type -> drainless.v1.SetStoreMaintenanceRequest
+	58,  // 58: drainless.v1.OperatorService.ConfirmStoreEmpty:input_type -> drainless.v1.ConfirmStoreEmptyRequest
+	59,  // 59: drainless.v1.OperatorService.ConfirmStoreDown:input_type -> drainless.v1.ConfirmStoreDownRequest
+	60,  // 60: drainless.v1.OperatorService.AbandonStore:input_type -> drainless.v1.AbandonStoreRequest
+	61,  // 61: drainless.v1.OperatorService.GetLeader:output_type -> drainless.v1.GetLeaderResponse
+	62,  // 62: drainless.v1.OperatorService.GetClusterStatus:output_type -> drainless.v1.ClusterStatus
+	63,  // 63: drainless.v1.OperatorService.ReconcileCluster:output_type -> drainless.v1.Reconciliation
+	64,  // 64: drainless.v1.OperatorService.RevokeCertificates:output_type -> drainless.v1.RevokeCertificatesResponse
+	65,  // 65: drainless.v1.OperatorService.CreateDisk:output_type -> drainless.v1.Disk
+	66,  // 66: drainless.v1.OperatorService.ListDisks:output_type -> drainless.v1.ListDisksResponse
+	65,  // 67: drainless.v1.OperatorService.UpdateDisk:output_type -> drainless.v1.Disk
+	67,  // 68: drainless.v1.OperatorService.DeleteDisk:output_type -> drainless.v1.DeleteDiskResponse
+	68,  // 69: drainless.v1.OperatorService.GrantDisk:output_type -> drainless.v1.GrantDiskResponse
+	69,  // 70: drainless.v1.OperatorService.RenewDiskGrant:output_type -> drainless.v1.RenewDiskGrantResponse
+	70,  // 71: drainless.v1.OperatorService.ReleaseDisk:output_type -> drainless.v1.ReleaseDiskResponse
+	71,  // 72: drainless.v1.OperatorService.RecoverDisk:output_type -> drainless.v1.RecoveryPlan
+	72,  // 73: drainless.v1.OperatorService.ListOrphanDisks:output_type -> drainless.v1.ListOrphanDisksResponse
+	65,  // 74: drainless.v1.OperatorService.AdoptDisk:output_type -> drainless.v1.Disk
+	73,  // 75: drainless.v1.OperatorService.CreateSnapshot:output_type -> drainless.v1.Snapshot
+	74,  // 76: drainless.v1.OperatorService.ListSnapshots:output_type -> drainless.v1.ListSnapshotsResponse
+	75,  // 77: drainless.v1.OperatorService.DeleteSnapshot:output_type -> drainless.v1.DeleteSnapshotResponse
+	76,  // 78: drainless.v1.OperatorService.GrantSnapshot:output_type -> drainless.v1.GrantSnapshotResponse
+	77,  // 79: drainless.v1.OperatorService.CloneDisk:output_type -> drainless.v1.DiskClone
+	77,  // 80: drainless.v1.OperatorService.GetDiskClone:output_type -> drainless.v1.DiskClone
+	78,  // 81: drainless.v1.OperatorService.CreateVm:output_type -> drainless.v1.Vm
+	79,  // 82: drainless.v1.OperatorService.ListVms:output_type -> drainless.v1.ListVmsResponse
+	78,  // 83: drainless.v1.OperatorService.GetVm:output_type -> drainless.v1.Vm
+	78,  // 84: drainless.v1.OperatorService.UpdateVm:output_type -> drainless.v1.Vm
+	78,  // 85: drainless.v1.OperatorService.AttachDisk:output_type -> drainless.v1.Vm
+	78,  // 86: drainless.v1.OperatorService.DetachDisk:output_type -> drainless.v1.Vm
+	80,  // 87: drainless.v1.OperatorService.MigrateVm:output_type -> drainless.v1.MigrateVmResponse
+	78,  // 88: drainless.v1.OperatorService.StopVm:output_type -> drainless.v1.Vm
+	78,  // 89: drainless.v1.OperatorService.StartVm:output_type -> drainless.v1.Vm
+	81,  // 90: drainless.v1.OperatorService.DeleteVm:output_type -> drainless.v1.DeleteVmResponse
+	82,  // 91: drainless.v1.OperatorService.ControlGuest:output_type -> drainless.v1.GuestStatus
+	83,  // 92: drainless.v1.OperatorService.ListHosts:output_type -> drainless.v1.ListHostsResponse
+	84,  // 93: drainless.v1.OperatorService.GetHost:output_type -> drainless.v1.Host
+	85,  // 94: drainless.v1.OperatorService.CordonHosts:output_type -> drainless.v1.CordonHostsResponse
+	86,  // 95: drainless.v1.OperatorService.UncordonHosts:output_type -> drainless.v1.UncordonHostsResponse
+	87,  // 96: drainless.v1.OperatorService.DrainHosts:output_type -> drainless.v1.Drain
+	87,  // 97: drainless.v1.OperatorService.GetDrain:output_type -> drainless.v1.Drain
+	84,  // 98: drainless.v1.OperatorService.ConfirmHostDown:output_type -> drainless.v1.Host
+	88,  // 99: drainless.v1.OperatorService.RemoveHost:output_type -> drainless.v1.RemoveHostResponse
+	89,  // 100: drainless.v1.OperatorService.ApproveHosts:output_type -> drainless.v1.ApproveHostsResponse
+	90,  // 101: drainless.v1.OperatorService.WaitForSafeHosts:output_type -> drainless.v1.WaitForSafeHostsResponse
+	91,  // 102: drainless.v1.OperatorService.PlanWave:output_type -> drainless.v1.WavePlan
+	92,  // 103: drainless.v1.OperatorService.StartWave:output_type -> drainless.v1.Wave
+	92,  // 104: drainless.v1.OperatorService.GetWave:output_type -> drainless.v1.Wave
+	93,  // 105: drainless.v1.OperatorService.ListWaves:output_type -> drainless.v1.ListWavesResponse
+	92,  // 106: drainless.v1.OperatorService.ControlWave:output_type -> drainless.v1.Wave
+	94,  // 107: drainless.v1.OperatorService.ListWaveHosts:output_type -> drainless.v1.ListWaveHostsResponse
+	95,  // 108: drainless.v1.OperatorService.ClaimWaveHosts:output_type -> drainless.v1.ClaimWaveHostsResponse
+	96,  // 109: drainless.v1.OperatorService.ExchangeWaveNotices:output_type -> drainless.v1.ExchangeWaveNoticesResponse
+	97,  // 110: drainless.v1.OperatorService.AcknowledgePatch:output_type -> drainless.v1.AcknowledgePatchResponse
+	98,  // 111: drainless.v1.OperatorService.ListMigrations:output_type -> drainless.v1.ListMigrationsResponse
+	99,  // 112: drainless.v1.OperatorService.GetMigration:output_type -> drainless.v1.Migration
+	99,  // 113: drainless.v1.OperatorService.CancelMigration:output_type -> drainless.v1.Migration
+	78,  // 114: drainless.v1.OperatorService.ResolveMigration:output_type -> drainless.v1.Vm
+	100, // 115: drainless.v1.OperatorService.ListStores:output_type -> drainless.v1.ListStoresResponse
+	101, // 116: drainless.v1.OperatorService.AddStore:output_type -> drainless.v1.Store
+	101, // 117: drainless.v1.OperatorService.RemoveStore:output_type -> drainless.v1.Store
+	101, // 118: drainless.v1.OperatorService.SetStoreMaintenance:output_type -> drainless.v1.Store
+	101, // 119: drainless.v1.OperatorService.ConfirmStoreEmpty:output_type -> drainless.v1.Store
+	101, // 120: drainless.v1.OperatorService.ConfirmStoreDown:output_type -> drainless.v1.Store
+	101, // 121: drainless.v1.OperatorService.AbandonStore:output_type -> drainless.v1.Store
+	61,  // [61:122] is the sub-list for method output_type
+	0,   // [0:61] is the sub-list for method input_type
+	0,   // [0:0] is the sub-list for extension type_name
+	0,   // [0:0] is the sub-list for extension extendee
+	0,   // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_operator_proto_init() }

@@ -36,6 +36,7 @@ const (
 	OperatorService_GetLeader_FullMethodName           = "/drainless.v1.OperatorService/GetLeader"
 	OperatorService_GetClusterStatus_FullMethodName    = "/drainless.v1.OperatorService/GetClusterStatus"
 	OperatorService_ReconcileCluster_FullMethodName    = "/drainless.v1.OperatorService/ReconcileCluster"
+	OperatorService_RevokeCertificates_FullMethodName  = "/drainless.v1.OperatorService/RevokeCertificates"
 	OperatorService_CreateDisk_FullMethodName          = "/drainless.v1.OperatorService/CreateDisk"
 	OperatorService_ListDisks_FullMethodName           = "/drainless.v1.OperatorService/ListDisks"
 	OperatorService_UpdateDisk_FullMethodName          = "/drainless.v1.OperatorService/UpdateDisk"
@@ -56,6 +57,8 @@ const (
 	OperatorService_ListVms_FullMethodName             = "/drainless.v1.OperatorService/ListVms"
 	OperatorService_GetVm_FullMethodName               = "/drainless.v1.OperatorService/GetVm"
 	OperatorService_UpdateVm_FullMethodName            = "/drainless.v1.OperatorService/UpdateVm"
+	OperatorService_AttachDisk_FullMethodName          = "/drainless.v1.OperatorService/AttachDisk"
+	OperatorService_DetachDisk_FullMethodName          = "/drainless.v1.OperatorService/DetachDisk"
 	OperatorService_MigrateVm_FullMethodName           = "/drainless.v1.OperatorService/MigrateVm"
 	OperatorService_StopVm_FullMethodName              = "/drainless.v1.OperatorService/StopVm"
 	OperatorService_StartVm_FullMethodName             = "/drainless.v1.OperatorService/StartVm"
@@ -103,6 +106,8 @@ type OperatorServiceClient interface {
 	// The leader answers only this and GetClusterStatus while its records are closed. A confirmation gives
 	// up any writes that they lack, aborts waves and drains, and drops pending starts, stops and deletions.
 	ReconcileCluster(ctx context.Context, in *ReconcileClusterRequest, opts ...grpc.CallOption) (*Reconciliation, error)
+	// The leader refuses the certificates from the answer on, and each connected node within seconds. It cannot be undone.
+	RevokeCertificates(ctx context.Context, in *RevokeCertificatesRequest, opts ...grpc.CallOption) (*RevokeCertificatesResponse, error)
 	CreateDisk(ctx context.Context, in *CreateDiskRequest, opts ...grpc.CallOption) (*Disk, error)
 	ListDisks(ctx context.Context, in *ListDisksRequest, opts ...grpc.CallOption) (*ListDisksResponse, error)
 	UpdateDisk(ctx context.Context, in *UpdateDiskRequest, opts ...grpc.CallOption) (*Disk, error)
@@ -133,6 +138,8 @@ type OperatorServiceClient interface {
 	ListVms(ctx context.Context, in *ListVmsRequest, opts ...grpc.CallOption) (*ListVmsResponse, error)
 	GetVm(ctx context.Context, in *GetVmRequest, opts ...grpc.CallOption) (*Vm, error)
 	UpdateVm(ctx context.Context, in *UpdateVmRequest, opts ...grpc.CallOption) (*Vm, error)
+	AttachDisk(ctx context.Context, in *AttachDiskRequest, opts ...grpc.CallOption) (*Vm, error)
+	DetachDisk(ctx context.Context, in *DetachDiskRequest, opts ...grpc.CallOption) (*Vm, error)
 	MigrateVm(ctx context.Context, in *MigrateVmRequest, opts ...grpc.CallOption) (*MigrateVmResponse, error)
 	StopVm(ctx context.Context, in *StopVmRequest, opts ...grpc.CallOption) (*Vm, error)
 	// A cold start of a stopped or lost VM. It has no effect on a VM that runs.
@@ -220,6 +227,16 @@ func (c *operatorServiceClient) ReconcileCluster(ctx context.Context, in *Reconc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Reconciliation)
 	err := c.cc.Invoke(ctx, OperatorService_ReconcileCluster_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) RevokeCertificates(ctx context.Context, in *RevokeCertificatesRequest, opts ...grpc.CallOption) (*RevokeCertificatesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeCertificatesResponse)
+	err := c.cc.Invoke(ctx, OperatorService_RevokeCertificates_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -420,6 +437,26 @@ func (c *operatorServiceClient) UpdateVm(ctx context.Context, in *UpdateVmReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Vm)
 	err := c.cc.Invoke(ctx, OperatorService_UpdateVm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) AttachDisk(ctx context.Context, in *AttachDiskRequest, opts ...grpc.CallOption) (*Vm, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Vm)
+	err := c.cc.Invoke(ctx, OperatorService_AttachDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorServiceClient) DetachDisk(ctx context.Context, in *DetachDiskRequest, opts ...grpc.CallOption) (*Vm, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Vm)
+	err := c.cc.Invoke(ctx, OperatorService_DetachDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -786,6 +823,8 @@ type OperatorServiceServer interface {
 	// The leader answers only this and GetClusterStatus while its records are closed. A confirmation gives
 	// up any writes that they lack, aborts waves and drains, and drops pending starts, stops and deletions.
 	ReconcileCluster(context.Context, *ReconcileClusterRequest) (*Reconciliation, error)
+	// The leader refuses the certificates from the answer on, and each connected node within seconds. It cannot be undone.
+	RevokeCertificates(context.Context, *RevokeCertificatesRequest) (*RevokeCertificatesResponse, error)
 	CreateDisk(context.Context, *CreateDiskRequest) (*Disk, error)
 	ListDisks(context.Context, *ListDisksRequest) (*ListDisksResponse, error)
 	UpdateDisk(context.Context, *UpdateDiskRequest) (*Disk, error)
@@ -816,6 +855,8 @@ type OperatorServiceServer interface {
 	ListVms(context.Context, *ListVmsRequest) (*ListVmsResponse, error)
 	GetVm(context.Context, *GetVmRequest) (*Vm, error)
 	UpdateVm(context.Context, *UpdateVmRequest) (*Vm, error)
+	AttachDisk(context.Context, *AttachDiskRequest) (*Vm, error)
+	DetachDisk(context.Context, *DetachDiskRequest) (*Vm, error)
 	MigrateVm(context.Context, *MigrateVmRequest) (*MigrateVmResponse, error)
 	StopVm(context.Context, *StopVmRequest) (*Vm, error)
 	// A cold start of a stopped or lost VM. It has no effect on a VM that runs.
@@ -888,6 +929,9 @@ func (UnimplementedOperatorServiceServer) GetClusterStatus(context.Context, *Get
 func (UnimplementedOperatorServiceServer) ReconcileCluster(context.Context, *ReconcileClusterRequest) (*Reconciliation, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReconcileCluster not implemented")
 }
+func (UnimplementedOperatorServiceServer) RevokeCertificates(context.Context, *RevokeCertificatesRequest) (*RevokeCertificatesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCertificates not implemented")
+}
 func (UnimplementedOperatorServiceServer) CreateDisk(context.Context, *CreateDiskRequest) (*Disk, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateDisk not implemented")
 }
@@ -947,6 +991,12 @@ func (UnimplementedOperatorServiceServer) GetVm(context.Context, *GetVmRequest) 
 }
 func (UnimplementedOperatorServiceServer) UpdateVm(context.Context, *UpdateVmRequest) (*Vm, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateVm not implemented")
+}
+func (UnimplementedOperatorServiceServer) AttachDisk(context.Context, *AttachDiskRequest) (*Vm, error) {
+	return nil, status.Error(codes.Unimplemented, "method AttachDisk not implemented")
+}
+func (UnimplementedOperatorServiceServer) DetachDisk(context.Context, *DetachDiskRequest) (*Vm, error) {
+	return nil, status.Error(codes.Unimplemented, "method DetachDisk not implemented")
 }
 func (UnimplementedOperatorServiceServer) MigrateVm(context.Context, *MigrateVmRequest) (*MigrateVmResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MigrateVm not implemented")
@@ -1124,6 +1174,24 @@ func _OperatorService_ReconcileCluster_Handler(srv interface{}, ctx context.Cont
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).ReconcileCluster(ctx, req.(*ReconcileClusterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_RevokeCertificates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeCertificatesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).RevokeCertificates(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_RevokeCertificates_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).RevokeCertificates(ctx, req.(*RevokeCertificatesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1484,6 +1552,42 @@ func _OperatorService_UpdateVm_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServiceServer).UpdateVm(ctx, req.(*UpdateVmRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_AttachDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AttachDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).AttachDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_AttachDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).AttachDisk(ctx, req.(*AttachDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _OperatorService_DetachDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DetachDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServiceServer).DetachDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OperatorService_DetachDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServiceServer).DetachDisk(ctx, req.(*DetachDiskRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2138,6 +2242,10 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _OperatorService_ReconcileCluster_Handler,
 		},
 		{
+			MethodName: "RevokeCertificates",
+			Handler:    _OperatorService_RevokeCertificates_Handler,
+		},
+		{
 			MethodName: "CreateDisk",
 			Handler:    _OperatorService_CreateDisk_Handler,
 		},
@@ -2216,6 +2324,14 @@ var OperatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateVm",
 			Handler:    _OperatorService_UpdateVm_Handler,
+		},
+		{
+			MethodName: "AttachDisk",
+			Handler:    _OperatorService_AttachDisk_Handler,
+		},
+		{
+			MethodName: "DetachDisk",
+			Handler:    _OperatorService_DetachDisk_Handler,
 		},
 		{
 			MethodName: "MigrateVm",

@@ -353,6 +353,57 @@ func (GuestPhase) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
+// PlugState is the change of a running VM that a disk waits for.
+type PlugState int32
+
+const (
+	PlugState_PLUG_STATE_UNSPECIFIED PlugState = 0
+	PlugState_PLUG_STATE_ATTACHING   PlugState = 1
+	// The disk still belongs to the VM, and moves with it, until its guest releases it.
+	PlugState_PLUG_STATE_DETACHING PlugState = 2
+)
+
+// Enum value maps for PlugState.
+var (
+	PlugState_name = map[int32]string{
+		0: "PLUG_STATE_UNSPECIFIED",
+		1: "PLUG_STATE_ATTACHING",
+		2: "PLUG_STATE_DETACHING",
+	}
+	PlugState_value = map[string]int32{
+		"PLUG_STATE_UNSPECIFIED": 0,
+		"PLUG_STATE_ATTACHING":   1,
+		"PLUG_STATE_DETACHING":   2,
+	}
+)
+
+func (x PlugState) Enum() *PlugState {
+	p := new(PlugState)
+	*p = x
+	return p
+}
+
+func (x PlugState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PlugState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_types_proto_enumTypes[6].Descriptor()
+}
+
+func (PlugState) Type() protoreflect.EnumType {
+	return &file_api_v1_types_proto_enumTypes[6]
+}
+
+func (x PlugState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PlugState.Descriptor instead.
+func (PlugState) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
+}
+
 // VmSpec is the immutable definition of a VM.
 type VmSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -379,8 +430,10 @@ type VmSpec struct {
 	// The disk with the flash memory of the UEFI variables. It has no queues, and is deleted with the VM.
 	// CreateVm ignores it. A VM of an earlier release gets it at its next cold start.
 	UefiVariablesDisk *DiskSpec `protobuf:"bytes,20,opt,name=uefi_variables_disk,json=uefiVariablesDisk,proto3" json:"uefi_variables_disk,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From its next cold start on, the machine has a bridge for the disks with a bridge_slot. The controller sets it.
+	HasDiskBridge bool `protobuf:"varint,170,opt,name=has_disk_bridge,json=hasDiskBridge,proto3" json:"has_disk_bridge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VmSpec) Reset() {
@@ -510,6 +563,13 @@ func (x *VmSpec) GetUefiVariablesDisk() *DiskSpec {
 	return nil
 }
 
+func (x *VmSpec) GetHasDiskBridge() bool {
+	if x != nil {
+		return x.HasDiskBridge
+	}
+	return false
+}
+
 type isVmSpec_Vmm interface {
 	isVmSpec_Vmm()
 }
@@ -604,7 +664,10 @@ type DiskSpec struct {
 	MaxIops           uint64 `protobuf:"varint,21,opt,name=max_iops,json=maxIops,proto3" json:"max_iops,omitempty"`
 	MaxBytesPerSecond uint64 `protobuf:"varint,22,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
 	// Counts the changes of the size and the limits.
-	Revision      uint32 `protobuf:"varint,23,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,23,opt,name=revision,proto3" json:"revision,omitempty"`
+	// From 1, for a disk that AttachDisk has given to a QEMU VM. Only such a disk can leave a running VM. They follow all others.
+	BridgeSlot    uint32    `protobuf:"varint,24,opt,name=bridge_slot,json=bridgeSlot,proto3" json:"bridge_slot,omitempty"`
+	PlugState     PlugState `protobuf:"varint,25,opt,name=plug_state,json=plugState,proto3,enum=drainless.v1.PlugState" json:"plug_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +763,20 @@ func (x *DiskSpec) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *DiskSpec) GetBridgeSlot() uint32 {
+	if x != nil {
+		return x.BridgeSlot
+	}
+	return 0
+}
+
+func (x *DiskSpec) GetPlugState() PlugState {
+	if x != nil {
+		return x.PlugState
+	}
+	return PlugState_PLUG_STATE_UNSPECIFIED
 }
 
 // StandinSpec is the workload of a stand-in guest.
@@ -985,6 +1062,8 @@ type QemuMachine struct {
 	DiskFeatures []string `protobuf:"bytes,7,rep,name=disk_features,json=diskFeatures,proto3" json:"disk_features,omitempty"`
 	// The guest has a pvpanic device, through which it reports a kernel panic.
 	HasPanicDevice bool `protobuf:"varint,8,opt,name=has_panic_device,json=hasPanicDevice,proto3" json:"has_panic_device,omitempty"`
+	// The guest has booted with VmSpec.has_disk_bridge.
+	HasDiskBridge bool `protobuf:"varint,170,opt,name=has_disk_bridge,json=hasDiskBridge,proto3" json:"has_disk_bridge,omitempty"`
 	// Not zero once the guest has run on a QEMU that offers rings of this size whatever
 	// DiskSpec.queue_depth is, as 10.0.13 does. Later hosts must offer them too.
 	MinRingSize uint32 `protobuf:"varint,9,opt,name=min_ring_size,json=minRingSize,proto3" json:"min_ring_size,omitempty"`
@@ -1078,6 +1157,13 @@ func (x *QemuMachine) GetDiskFeatures() []string {
 func (x *QemuMachine) GetHasPanicDevice() bool {
 	if x != nil {
 		return x.HasPanicDevice
+	}
+	return false
+}
+
+func (x *QemuMachine) GetHasDiskBridge() bool {
+	if x != nil {
+		return x.HasDiskBridge
 	}
 	return false
 }
@@ -1604,7 +1690,7 @@ var File_api_v1_types_proto protoreflect.FileDescriptor
 
 const file_api_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/types.proto\x12\fdrainless.v1\"\xdd\x03\n" +
+	"\x12api/v1/types.proto\x12\fdrainless.v1\"\x86\x04\n" +
 	"\x06VmSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -1618,12 +1704,13 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x05group\x18\b \x01(\tR\x05group\x12\x12\n" +
 	"\x04pool\x18\t \x01(\tR\x04pool\x12)\n" +
 	"\x04nics\x18\f \x03(\v2\x15.drainless.v1.NicSpecR\x04nics\x12F\n" +
-	"\x13uefi_variables_disk\x18\x14 \x01(\v2\x16.drainless.v1.DiskSpecR\x11uefiVariablesDiskB\x05\n" +
+	"\x13uefi_variables_disk\x18\x14 \x01(\v2\x16.drainless.v1.DiskSpecR\x11uefiVariablesDisk\x12'\n" +
+	"\x0fhas_disk_bridge\x18\xaa\x01 \x01(\bR\rhasDiskBridgeB\x05\n" +
 	"\x03vmm\"D\n" +
 	"\aNicSpec\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x1f\n" +
 	"\vmac_address\x18\x02 \x01(\tR\n" +
-	"macAddress\"\xa5\x02\n" +
+	"macAddress\"\xfe\x02\n" +
 	"\bDiskSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1636,7 +1723,11 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x12initial_size_bytes\x18\x14 \x01(\x04R\x10initialSizeBytes\x12\x19\n" +
 	"\bmax_iops\x18\x15 \x01(\x04R\amaxIops\x12/\n" +
 	"\x14max_bytes_per_second\x18\x16 \x01(\x04R\x11maxBytesPerSecond\x12\x1a\n" +
-	"\brevision\x18\x17 \x01(\rR\brevision\"\xb6\x03\n" +
+	"\brevision\x18\x17 \x01(\rR\brevision\x12\x1f\n" +
+	"\vbridge_slot\x18\x18 \x01(\rR\n" +
+	"bridgeSlot\x126\n" +
+	"\n" +
+	"plug_state\x18\x19 \x01(\x0e2\x17.drainless.v1.PlugStateR\tplugState\"\xb6\x03\n" +
 	"\vStandinSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x123\n" +
 	"\x16dirty_bytes_per_second\x18\x02 \x01(\x04R\x13dirtyBytesPerSecond\x12\x12\n" +
@@ -1661,7 +1752,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\x122\n" +
 	"\bfirmware\x18\x06 \x01(\x0e2\x16.drainless.v1.FirmwareR\bfirmware\"=\n" +
 	"\vLibvirtSpec\x12.\n" +
-	"\x13is_moved_externally\x18\x01 \x01(\bR\x11isMovedExternally\"\xb6\x03\n" +
+	"\x13is_moved_externally\x18\x01 \x01(\bR\x11isMovedExternally\"\xdf\x03\n" +
 	"\vQemuMachine\x12!\n" +
 	"\fmachine_type\x18\x01 \x01(\tR\vmachineType\x12\x1b\n" +
 	"\tcpu_model\x18\x02 \x01(\tR\bcpuModel\x12\x1d\n" +
@@ -1671,7 +1762,8 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x0efirmware_bytes\x18\x05 \x01(\x04R\rfirmwareBytes\x120\n" +
 	"\x14memory_padding_bytes\x18\x06 \x01(\x04R\x12memoryPaddingBytes\x12#\n" +
 	"\rdisk_features\x18\a \x03(\tR\fdiskFeatures\x12(\n" +
-	"\x10has_panic_device\x18\b \x01(\bR\x0ehasPanicDevice\x12\"\n" +
+	"\x10has_panic_device\x18\b \x01(\bR\x0ehasPanicDevice\x12'\n" +
+	"\x0fhas_disk_bridge\x18\xaa\x01 \x01(\bR\rhasDiskBridge\x12\"\n" +
 	"\rmin_ring_size\x18\t \x01(\rR\vminRingSize\x120\n" +
 	"\x14uefi_variables_bytes\x18\n" +
 	" \x01(\x04R\x12uefiVariablesBytes\x12'\n" +
@@ -1754,7 +1846,11 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\x13GUEST_PHASE_WAITING\x10\x02\x12\x17\n" +
 	"\x13GUEST_PHASE_RUNNING\x10\x03\x12\x19\n" +
 	"\x15GUEST_PHASE_FINISHING\x10\x04\x12\x18\n" +
-	"\x14GUEST_PHASE_FINISHED\x10\x05B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
+	"\x14GUEST_PHASE_FINISHED\x10\x05*[\n" +
+	"\tPlugState\x12\x1a\n" +
+	"\x16PLUG_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14PLUG_STATE_ATTACHING\x10\x01\x12\x18\n" +
+	"\x14PLUG_STATE_DETACHING\x10\x02B\x18Z\x16drainless/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_types_proto_rawDescOnce sync.Once
@@ -1768,7 +1864,7 @@ func file_api_v1_types_proto_rawDescGZIP() []byte {
 	return file_api_v1_types_proto_rawDescData
 }
 
-var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_api_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_v1_types_proto_goTypes = []any{
 	(Firmware)(0),              // 0: drainless.v1.Firmware
@@ -1777,43 +1873,45 @@ var file_api_v1_types_proto_goTypes = []any{
 	(AccessPattern)(0),         // 3: drainless.v1.AccessPattern
 	(GuestAction)(0),           // 4: drainless.v1.GuestAction
 	(GuestPhase)(0),            // 5: drainless.v1.GuestPhase
-	(*VmSpec)(nil),             // 6: drainless.v1.VmSpec
-	(*NicSpec)(nil),            // 7: drainless.v1.NicSpec
-	(*DiskSpec)(nil),           // 8: drainless.v1.DiskSpec
-	(*StandinSpec)(nil),        // 9: drainless.v1.StandinSpec
-	(*QemuSpec)(nil),           // 10: drainless.v1.QemuSpec
-	(*LibvirtSpec)(nil),        // 11: drainless.v1.LibvirtSpec
-	(*QemuMachine)(nil),        // 12: drainless.v1.QemuMachine
-	(*QemuCpu)(nil),            // 13: drainless.v1.QemuCpu
-	(*QemuSupport)(nil),        // 14: drainless.v1.QemuSupport
-	(*AcceleratorSupport)(nil), // 15: drainless.v1.AcceleratorSupport
-	(*Burst)(nil),              // 16: drainless.v1.Burst
-	(*BlockSizeWeight)(nil),    // 17: drainless.v1.BlockSizeWeight
-	(*GuestStatus)(nil),        // 18: drainless.v1.GuestStatus
+	(PlugState)(0),             // 6: drainless.v1.PlugState
+	(*VmSpec)(nil),             // 7: drainless.v1.VmSpec
+	(*NicSpec)(nil),            // 8: drainless.v1.NicSpec
+	(*DiskSpec)(nil),           // 9: drainless.v1.DiskSpec
+	(*StandinSpec)(nil),        // 10: drainless.v1.StandinSpec
+	(*QemuSpec)(nil),           // 11: drainless.v1.QemuSpec
+	(*LibvirtSpec)(nil),        // 12: drainless.v1.LibvirtSpec
+	(*QemuMachine)(nil),        // 13: drainless.v1.QemuMachine
+	(*QemuCpu)(nil),            // 14: drainless.v1.QemuCpu
+	(*QemuSupport)(nil),        // 15: drainless.v1.QemuSupport
+	(*AcceleratorSupport)(nil), // 16: drainless.v1.AcceleratorSupport
+	(*Burst)(nil),              // 17: drainless.v1.Burst
+	(*BlockSizeWeight)(nil),    // 18: drainless.v1.BlockSizeWeight
+	(*GuestStatus)(nil),        // 19: drainless.v1.GuestStatus
 }
 var file_api_v1_types_proto_depIdxs = []int32{
-	8,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
-	9,  // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
-	10, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
-	11, // 3: drainless.v1.VmSpec.libvirt:type_name -> drainless.v1.LibvirtSpec
-	7,  // 4: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
-	8,  // 5: drainless.v1.VmSpec.uefi_variables_disk:type_name -> drainless.v1.DiskSpec
-	16, // 6: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
-	17, // 7: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
-	3,  // 8: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
-	2,  // 9: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
-	0,  // 10: drainless.v1.QemuSpec.firmware:type_name -> drainless.v1.Firmware
-	13, // 11: drainless.v1.QemuMachine.cpu:type_name -> drainless.v1.QemuCpu
-	15, // 12: drainless.v1.QemuSupport.kvm:type_name -> drainless.v1.AcceleratorSupport
-	15, // 13: drainless.v1.QemuSupport.tcg:type_name -> drainless.v1.AcceleratorSupport
-	13, // 14: drainless.v1.AcceleratorSupport.cpu:type_name -> drainless.v1.QemuCpu
-	5,  // 15: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
-	12, // 16: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 0: drainless.v1.VmSpec.disks:type_name -> drainless.v1.DiskSpec
+	10, // 1: drainless.v1.VmSpec.standin:type_name -> drainless.v1.StandinSpec
+	11, // 2: drainless.v1.VmSpec.qemu:type_name -> drainless.v1.QemuSpec
+	12, // 3: drainless.v1.VmSpec.libvirt:type_name -> drainless.v1.LibvirtSpec
+	8,  // 4: drainless.v1.VmSpec.nics:type_name -> drainless.v1.NicSpec
+	9,  // 5: drainless.v1.VmSpec.uefi_variables_disk:type_name -> drainless.v1.DiskSpec
+	6,  // 6: drainless.v1.DiskSpec.plug_state:type_name -> drainless.v1.PlugState
+	17, // 7: drainless.v1.StandinSpec.burst:type_name -> drainless.v1.Burst
+	18, // 8: drainless.v1.StandinSpec.block_sizes:type_name -> drainless.v1.BlockSizeWeight
+	3,  // 9: drainless.v1.StandinSpec.access_pattern:type_name -> drainless.v1.AccessPattern
+	2,  // 10: drainless.v1.QemuSpec.accelerator:type_name -> drainless.v1.Accelerator
+	0,  // 11: drainless.v1.QemuSpec.firmware:type_name -> drainless.v1.Firmware
+	14, // 12: drainless.v1.QemuMachine.cpu:type_name -> drainless.v1.QemuCpu
+	16, // 13: drainless.v1.QemuSupport.kvm:type_name -> drainless.v1.AcceleratorSupport
+	16, // 14: drainless.v1.QemuSupport.tcg:type_name -> drainless.v1.AcceleratorSupport
+	14, // 15: drainless.v1.AcceleratorSupport.cpu:type_name -> drainless.v1.QemuCpu
+	5,  // 16: drainless.v1.GuestStatus.phase:type_name -> drainless.v1.GuestPhase
+	13, // 17: drainless.v1.GuestStatus.qemu_machine:type_name -> drainless.v1.QemuMachine
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_types_proto_init() }
@@ -1831,7 +1929,7 @@ func file_api_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_types_proto_rawDesc), len(file_api_v1_types_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/agent/lifecycle"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
 )
@@ -36,6 +37,12 @@ func (o *observations) addToReport(report *nodepb.CopyReport) {
 	}
 }
 
+func (v *vm) addDisksToReport(report *nodepb.CopyReport) {
+	if current, exists := v.host.Machine.GetCopy().(*lifecycle.Instance); exists {
+		report.BridgeDiskIds = current.ListBridgeDiskIDs()
+	}
+}
+
 // reportObservations leaves them to the Machine's next report unless the VM runs here.
 func (v *vm) reportObservations() {
 	if report := v.host.Machine.GetReport(); report.State == nodepb.CopyState_COPY_STATE_RUNNING {
@@ -46,6 +53,7 @@ func (v *vm) reportObservations() {
 func (v *vm) addObservationsToHello(hello *nodepb.HostHello) {
 	if count := len(hello.Copies); count > 0 && hello.Copies[count-1].VmId == v.id {
 		v.observations.addToReport(hello.Copies[count-1])
+		v.addDisksToReport(hello.Copies[count-1])
 		v.addEndStateToReport(hello.Copies[count-1])
 	} else if v.observations.exitingVMMCount > 0 {
 		hello.Copies = append(hello.Copies, v.host.Machine.GetReport())

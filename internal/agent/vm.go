@@ -207,6 +207,7 @@ func (v *vm) ReportCopy(report *nodepb.CopyReport) {
 		return
 	}
 	v.observations.addToReport(report)
+	v.addDisksToReport(report)
 	v.addEndStateToReport(report)
 	if report.IsHeld {
 		v.agent.descriptors.shrinkReservation(v.agent.runtime.getCopyPath(v.id, report.GrantNumber))

@@ -10,7 +10,7 @@ import (
 )
 
 func newDiskCommand() *cobra.Command {
-	return NewGroupCommand("disk", "Manage replicated disks", newDiskCreateCommand(), newDiskListCommand(), newDiskDeleteCommand(),
+	return NewGroupCommand("disk", "Manage replicated disks", newDiskCreateCommand(), newDiskListCommand(), newDiskResizeCommand(), newDiskUpdateCommand(), newDiskDeleteCommand(),
 		newDiskImportCommand(), newDiskExportCommand(), newDiskRestoreCommand(), newDiskCloneCommand(), newDiskRecoverCommand(), newDiskOrphansCommand(), newDiskAdoptCommand())
 }
 

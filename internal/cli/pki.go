@@ -11,8 +11,8 @@ import (
 )
 
 func newPKICommand() *cobra.Command {
-	return NewGroupCommand("pki", "Create a certificate authority and node credentials",
-		newPKIInitCommand(), newPKIIssueCommand(), newPKIRequestCommand(), newPKIShowCommand())
+	return NewGroupCommand("pki", "Create a certificate authority, and issue and revoke credentials",
+		newPKIInitCommand(), newPKIIssueCommand(), newPKIRequestCommand(), newPKIRevokeCommand(), newPKIShowCommand())
 }
 
 func newPKIInitCommand() *cobra.Command {

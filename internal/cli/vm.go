@@ -20,7 +20,7 @@ const (
 func newVMCommand() *cobra.Command {
 	return NewGroupCommand("vm", "Manage and migrate VMs",
 		newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMMigrateCommand(),
-		newVMStopCommand(), newVMRebootCommand(), newVMStartCommand(), newVMStartLostCommand(), newVMUpdateCommand(), newVMDeleteCommand(), newVMConsoleCommand())
+		newVMStopCommand(), newVMRebootCommand(), newVMStartCommand(), newVMStartLostCommand(), newVMUpdateCommand(), newVMAttachCommand(), newVMDetachCommand(), newVMDeleteCommand(), newVMConsoleCommand())
 }
 
 func newVMCreateCommand() *cobra.Command {

@@ -30,6 +30,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
+	"drainless/internal/rpc/revocation"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/vmm/drivers"
@@ -93,8 +94,8 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
 	})
 	d.service = &leader.Service{Name: name, Election: election}
-	options := config.Transport.GetServerOptions(clientRoles...)
-	options = append(options, listGuardOptions(config.Logger)...)
+	options := config.Transport.WithRevokedPeers().GetServerOptions(clientRoles...)
+	options = append(options, listGuardOptions(config.Logger, config.Credentials.GetRevocations())...)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.
 	// A fixed window keeps a gateway's backlog in its own queue, where it can see it.
 	server := grpc.NewServer(append(options, grpc.ReadBufferSize(0), grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(streamWindowBytes))...)
@@ -102,6 +103,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	nodepb.RegisterHostServiceServer(server, nodeGateway)
 	nodepb.RegisterStoreServiceServer(server, nodeGateway)
 	apiv1.RegisterBackupServiceServer(server, backupService{client: client, checkRecords: d.service.WaitAndCheckRecords})
+	nodepb.RegisterRevocationServiceServer(server, revocation.Service{List: config.Credentials.GetRevocations()})
 	relay.RegisterRelayServiceServer(server, d)
 	d.registerTelemetry()
 	config.Logger.Info("controller started", "address", config.Advertise)
@@ -113,6 +115,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 		return d.runTerms(ctx, election)
 	})
 	group.Go(func() error { return nodeGateway.Run(ctx) })
+	go d.followRevocations(ctx, election)
 	if d.member != nil {
 		group.Go(func() error {
 			d.member.RunMaintenance(ctx)
@@ -167,6 +170,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		}
 		startTime, recordCount := time.Now(), len(records)
 		current := leader.New(d.service.Name, term, records, d.member.ListNames())
+		current.ShareRevocations(config.Credentials.GetRevocations(), d.signer)
 		current.ListEtcdMembers = d.member.ListNames
 		// If no other controller has taken over, a second resignation would only repeat the outage.
 		current.MayResign = isolatedTerm == 0 || election.HasFollowedSince(isolatedTerm)

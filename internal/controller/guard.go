@@ -28,19 +28,21 @@ const maxRequestBytes = 4 << 20
 var clientRoles = []pki.Role{pki.RoleOperator, pki.RoleViewer, pki.RoleHost, pki.RoleStore, pki.RoleController}
 
 var rolesByService = map[string][]pki.Role{
-	apiv1.OperatorService_ServiceDesc.ServiceName: {pki.RoleOperator, pki.RoleViewer},
-	apiv1.BackupService_ServiceDesc.ServiceName:   {pki.RoleOperator},
-	nodepb.HostService_ServiceDesc.ServiceName:    {pki.RoleHost},
-	nodepb.StoreService_ServiceDesc.ServiceName:   {pki.RoleStore},
-	relay.RelayService_ServiceDesc.ServiceName:    {pki.RoleController},
+	apiv1.OperatorService_ServiceDesc.ServiceName:    {pki.RoleOperator, pki.RoleViewer},
+	apiv1.BackupService_ServiceDesc.ServiceName:      {pki.RoleOperator},
+	nodepb.HostService_ServiceDesc.ServiceName:       {pki.RoleHost},
+	nodepb.StoreService_ServiceDesc.ServiceName:      {pki.RoleStore},
+	nodepb.RevocationService_ServiceDesc.ServiceName: {pki.RoleHost, pki.RoleStore, pki.RoleController},
+	relay.RelayService_ServiceDesc.ServiceName:       {pki.RoleController},
 }
 
 // listGuardOptions returns the options that refuse a bad request before it is decoded or applied.
-func listGuardOptions(logger *slog.Logger) []grpc.ServerOption {
+// The leader refuses the stream of a revoked node, and shows that in the cluster's status.
+func listGuardOptions(logger *slog.Logger, revocations *pki.RevocationList) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.InTapHandle(checkServiceRole),
 		grpc.ForceServerCodecV2(boundedCodec{encoding.GetCodecV2(grpcproto.Name)}),
-		grpc.ChainUnaryInterceptor((&access.AuditLog{Logger: logger}).LogCall, access.RestrictViewers, leader.RefuseUnknownFields),
+		grpc.ChainUnaryInterceptor((&access.AuditLog{Logger: logger}).LogCall, access.RefuseRevoked(revocations), access.RestrictViewers, leader.RefuseUnknownFields),
 	}
 }
 

@@ -17,3 +17,6 @@ func (m *Machine) AbortOutgoing(cause error) {
 		m.FailTransfer(outgoing.AttemptId, AttributeError(SideSource, cause))
 	}
 }
+
+// RepeatReport follows a change of the copy that its report shows, and that the Machine does not know.
+func (m *Machine) RepeatReport() { m.reportCopy() }

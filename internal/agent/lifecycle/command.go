@@ -44,13 +44,21 @@ func BindCommand(hostName string, command *nodepb.HostCommand, reply handoff.Rep
 			}
 		}
 	case *nodepb.HostCommand_ConfigureDisks:
-		return body.ConfigureDisks.VmId, func(machine *handoff.Machine) {
-			if current, exists := machine.GetCopy().(*Instance); exists {
-				current.configureDisks(body.ConfigureDisks, func(err error) { reply(handoff.NewReply(err)) })
-			} else {
-				reply(handoff.NewReply(fmt.Errorf("%s has no copy of the VM", hostName)))
-			}
-		}
+		return body.ConfigureDisks.VmId, bindDiskCommand(hostName, reply, func(current *Instance) {
+			current.configureDisks(body.ConfigureDisks, func(err error) { reply(handoff.NewReply(err)) })
+		})
+	case *nodepb.HostCommand_AddDisk:
+		return body.AddDisk.VmId, bindDiskCommand(hostName, reply, func(current *Instance) {
+			current.addDisk(body.AddDisk, func(err error) { reply(handoff.NewReply(err)) })
+		})
+	case *nodepb.HostCommand_RemoveDisk:
+		return body.RemoveDisk.VmId, bindDiskCommand(hostName, reply, func(current *Instance) {
+			current.removeDisk(body.RemoveDisk, func(storeState []byte, err error) {
+				answer := handoff.NewReply(err)
+				answer.StoreState = storeState
+				reply(answer)
+			})
+		})
 	case *nodepb.HostCommand_UpdateSegments:
 		return body.UpdateSegments.VmId, func(machine *handoff.Machine) {
 			if current, exists := machine.GetCopy().(*Instance); exists {

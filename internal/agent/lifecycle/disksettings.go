@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -52,7 +50,7 @@ func (i *Instance) configureDisks(command *nodepb.ConfigureDisks, done func(erro
 // mergeDiskSettings installs the segments of disk, and edits assignment. A size never decreases, as a restored controller could ask.
 func (i *Instance) mergeDiskSettings(assignment *nodepb.Assignment, disk *nodepb.DiskSettings) error {
 	diskID := disk.GetSpec().GetId()
-	index := slices.IndexFunc(assignment.Spec.Disks, func(spec *apiv1.DiskSpec) bool { return spec.Id == diskID })
+	index := assignment.Spec.FindDisk(diskID)
 	if index < 0 {
 		return fmt.Errorf("the VM has no disk %s", vdisk.ID(diskID))
 	}

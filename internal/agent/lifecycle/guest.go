@@ -111,7 +111,9 @@ func (i *Instance) Shutdown(timeout time.Duration, done func(error)) {
 	})
 }
 
-func (i *Instance) isOutsideHandoff() bool { return i.outgoing == nil && !i.isResuming }
+func (i *Instance) isOutsideHandoff() bool {
+	return i.outgoing == nil && !i.isResuming && !i.isUpdatingSegments
+}
 
 func (i *Instance) controlGuest(request *nodepb.ControlCopy, isReady func() bool, done func(*apiv1.GuestStatus, error)) {
 	var status *apiv1.GuestStatus

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -117,7 +118,7 @@ func (i *Instance) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer 
 		if optionsErr := host.Driver.GetCapabilities(command.Assignment.Spec).CheckHandoffOptions(command.Options); optionsErr != nil {
 			err = &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: optionsErr}
 		}
-		if err != nil {
+		if err = cmp.Or(err, i.checkSameDisks(command.Assignment.Spec)); err != nil {
 			host.Machine.FailTransfer(attemptID, handoff.AttributeError(handoff.SideSource, err))
 		} else if !o.isStopped {
 			o.startMigration(attemptID)

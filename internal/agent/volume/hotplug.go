@@ -23,8 +23,8 @@ func (s *Set) findVolume(diskID uint64) (*volume, error) {
 	return nil, fmt.Errorf("the VM has no disk %s", vdisk.ID(diskID))
 }
 
-// AddVolume serves another disk in a free slot. As in a cold start, RegisterGrant must precede
-// the start of its device, which takes no request until the disk is held.
+// AddVolume serves another disk in a free slot. It cannot start before RegisterAddedVolume and
+// PermitVolumeStart. As in a cold start, its device takes no request until the disk is held.
 //
 // AddVolume and RemoveVolume must not overlap each other, Close or a handoff.
 func (s *Set) AddVolume(slot int, spec *apiv1.DiskSpec, assignment *nodepb.DiskAssignment) (socketPath string, err error) {
@@ -36,12 +36,36 @@ func (s *Set) AddVolume(slot int, spec *apiv1.DiskSpec, assignment *nodepb.DiskA
 			return "", fmt.Errorf("cannot add disk %s in slot %d, because disk %s is in slot %d", vdisk.ID(spec.Id), slot, vdisk.ID(v.spec.Id), v.slot)
 		}
 	}
+	// An agent that has crashed during an addition or a removal may have left the files of another disk.
+	if err := s.config.Resources.RemoveSlot(slot); err != nil {
+		return "", err
+	}
 	added := &volume{set: s, slot: slot, spec: spec, assignment: assignment}
+	added.isRemoved.Store(true)
 	if err := added.openResources(true); err != nil {
 		return "", errors.Join(err, s.config.Resources.RemoveSlot(slot))
 	}
-	s.replaceVolumes(append(slices.Clone(s.listVolumes()), added))
+	s.replaceVolumes(slices.Insert(slices.Clone(s.listVolumes()), len(s.listBlockVolumes()), added))
 	return added.socketPath, nil
+}
+
+// RegisterAddedVolume is RegisterGrant for one disk. Its earlier holders cannot run this VM, so its fence suffices against them.
+func (s *Set) RegisterAddedVolume(diskID uint64, done func(error)) {
+	v, err := s.findVolume(diskID)
+	if err != nil {
+		done(err)
+		return
+	}
+	s.runWithRedial(func(finish func(error)) {
+		v.attachment.Register(func(_ client.Registration, err error) { finish(err) })
+	}, done)
+}
+
+// PermitVolumeStart follows the save of an added disk, whose epochs must outlast this process.
+func (s *Set) PermitVolumeStart(diskID uint64) {
+	if v, err := s.findVolume(diskID); err == nil {
+		v.isRemoved.Store(false)
+	}
 }
 
 // RemoveVolume abandons the pending requests of one disk, frees its slot, and returns its element of ExportStoreStates.

@@ -23,6 +23,8 @@ func TestAddedVolumeTakesRequestsOnceItIsHeld(t *testing.T) {
 	added, err := f.set.findVolume(3)
 	require.NoError(t, err)
 	f.publishRead()
+	require.ErrorIs(t, added.device.Start(f.guest.GetStartConfig()), ErrStartForbidden)
+	f.set.PermitVolumeStart(3)
 	require.NoError(t, added.device.Start(f.guest.GetStartConfig()))
 	require.Empty(t, f.attachments[2].storage.GetPending())
 

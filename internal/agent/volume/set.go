@@ -89,9 +89,9 @@ func Open(config Config, isStartPermitted bool) (*Set, error) {
 	// The list is complete before the first volume can cause a callback.
 	var volumes []*volume
 	for index, spec := range config.Assignment.Spec.ListStoreDisks() {
-		slot := index
-		if spec == config.Assignment.Spec.UefiVariablesDisk {
-			slot = flashSlot
+		slot := flashSlot
+		if spec != config.Assignment.Spec.UefiVariablesDisk {
+			slot = config.Assignment.Spec.GetDiskSlot(index)
 		}
 		volumes = append(volumes, &volume{set: s, slot: slot, spec: spec, assignment: config.Assignment.Disks[index]})
 	}

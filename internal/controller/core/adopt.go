@@ -179,6 +179,9 @@ func (c *Core) verifyGrants(v *vm, h *host, reply *nodepb.CommandReply) (isValid
 	if reply.GetAssignment() == nil {
 		return false
 	}
+	if len(reply.Assignment.GetSpec().GetDisks()) > 0 && !hasSameDisks(v.Spec, reply.Assignment.Spec) {
+		return acceptsOtherDisks(c, v, h, reply.Assignment)
+	}
 	diskAssignments := reply.Assignment.Disks
 	for index, d := range v.disks[:len(v.Spec.Disks)] { // adoptVariablesDisk checks the other one.
 		if index >= len(diskAssignments) || !c.isGrantOfCopy(diskAssignments[index].Grant, d.Id, h, report) {
@@ -213,7 +216,7 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 			}
 			c.indexDisk(c.storage.AddDisk(value))
 		}
-		spec.ListStoreDisks()[index].Name = c.disks[value.Id].Name
+		spec.ListStoreDisks()[index].Name, spec.ListStoreDisks()[index].PlugState = c.disks[value.Id].Name, diskPlugged
 	}
 	v := c.addVM(&record.Vm{
 		Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), IsActive: true, AutoRestart: assignment.AutoRestart,

@@ -28,7 +28,7 @@ import (
 const (
 	defaultQueueCount = 8
 	defaultQueueDepth = 128
-	maxDisksPerVM     = 16
+	maxDisksPerVM     = apiv1.MaxDiskCount
 	maxVCPUCount      = 1024
 	maxMemoryBytes    = 1 << 46
 	maxSpecBytes      = 16 << 10
@@ -152,10 +152,12 @@ func (c *Core) completeSpec(requested *apiv1.VmSpec) (*apiv1.VmSpec, error) {
 	}
 	spec := proto.CloneOf(requested)
 	spec.Id, spec.UefiVariablesDisk, spec.VcpuCount = 0, nil, cmp.Or(spec.VcpuCount, 1)
+	spec.HasDiskBridge = false
 	spec.GetQemu().SetDefaults()
 	for index, diskSpec := range spec.Disks {
 		diskSpec.Id, diskSpec.Name = 0, cmp.Or(diskSpec.Name, fmt.Sprintf("%s-%d", spec.Name, index))
 		diskSpec.InitialSizeBytes, diskSpec.MaxIops, diskSpec.MaxBytesPerSecond, diskSpec.Revision = 0, 0, 0, 0
+		diskSpec.BridgeSlot, diskSpec.PlugState = 0, diskPlugged
 		diskSpec.QueueCount, diskSpec.QueueDepth = cmp.Or(diskSpec.QueueCount, defaultQueueCount), cmp.Or(diskSpec.QueueDepth, defaultQueueDepth)
 		if slices.ContainsFunc(spec.Disks[:index], func(other *apiv1.DiskSpec) bool { return other.Name == diskSpec.Name }) {
 			return nil, apicall.NewInvalidError("the VM names disk %q twice", diskSpec.Name)

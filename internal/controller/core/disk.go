@@ -94,6 +94,7 @@ func (c *Core) removeDisk(d *disk, permit grants.Permit) {
 
 func (d *disk) buildView() *apiv1.Disk {
 	view := d.BuildView()
+	view.MaxIops, view.MaxBytesPerSecond = d.MaxIops, d.MaxBytesPerSecond
 	if d.vm != nil {
 		view.VmName = d.vm.Spec.Name
 	}

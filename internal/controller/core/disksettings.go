@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -121,7 +120,7 @@ func copySettingsToVM(c *Core, d *disk) {
 		return
 	}
 	spec := proto.CloneOf(d.vm.Spec)
-	index := slices.IndexFunc(spec.Disks, func(diskSpec *apiv1.DiskSpec) bool { return diskSpec.Id == d.Id })
+	index := spec.FindDisk(d.Id)
 	if index < 0 {
 		return
 	}
@@ -173,7 +172,7 @@ func (v *vm) getDiskRevision() (revision uint64) {
 
 // requireDiskSettings waits for an open attempt, whose destination may have a smaller disk than the guest would then see.
 func requireDiskSettings(c *Core, v *vm, h *host) {
-	if v.getDiskRevision() == 0 || v.attempt != nil || h != c.getOwner(v) {
+	if v.getDiskRevision() == 0 || v.attempt != nil || h != c.getOwner(v) || v.calls.HasUnanswered(calls.AddDisk) {
 		return
 	}
 	v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.ConfigureDisks, Number: v.getDiskRevision()}).SendUntilSuccess(func() *nodepb.HostCommand {

@@ -57,6 +57,7 @@ func (c *Core) reconcileOwnership(v *vm) {
 	for index, h := range hosts {
 		if decision.Copies[index].Claim == ownership.AcceptedClaim {
 			if facts[index].HasSignedGrants {
+				adoptDisks(c, v, h, c.requireDescription(v, h).Assignment)
 				c.adoptVariablesDisk(v, h, c.requireDescription(v, h).Assignment)
 			}
 			c.setOwner(v, h, facts[index].Report)
@@ -71,6 +72,7 @@ func (c *Core) applyCopyAction(v *vm, h *host, action ownership.Action) {
 	switch report := h.reports[v.Spec.Id]; action {
 	case ownership.Keep:
 		c.requireSegmentUpdates(v, h)
+		advanceDiskChange(c, v, h)
 		requireDiskSettings(c, v, h)
 		v.grants.MarkImportsComplete()
 		if h == c.getOwner(v) && v.attempt == nil && report.OutgoingAttemptId != 0 {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -45,6 +46,9 @@ func (c *Core) waitForGrants(v *vm, err error) bool {
 // waitForMigrationGrant is waitForGrants for a migration.
 func (c *Core) waitForMigrationGrant(v *vm) bool {
 	_, err := v.grants.AuthorizeMigration()
+	if err == nil && v.isChangingDisks() {
+		err = errors.New("a disk is being attached or detached")
+	}
 	return c.waitForGrants(v, err)
 }
 

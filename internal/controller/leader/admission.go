@@ -70,7 +70,7 @@ func (l *Leader) updateControllerHealth(name string) {
 func (l *Leader) applyHostHello(link *gatewayLink, envelope *relay.Envelope, hello *nodepb.HostHello) {
 	candidate := newNode(link, envelope, pki.RoleHost, process{address: hello.HandoffAddress, origin: hello.Origin})
 	certificate := getCertificateID(envelope)
-	if err := l.revocations.CheckCertificate(candidate.Identity, certificate); err != nil {
+	if err := l.checkCertificate(candidate.Identity, certificate); err != nil {
 		l.refuseProcess(candidate, err)
 		return
 	}
@@ -92,7 +92,9 @@ func (l *Leader) applyHostHello(link *gatewayLink, envelope *relay.Envelope, hel
 
 func (l *Leader) applyStoreHello(link *gatewayLink, envelope *relay.Envelope, hello *nodepb.StoreHello) {
 	candidate := newNode(link, envelope, pki.RoleStore, process{address: hello.Address, origin: hello.Origin})
-	if l.admitNode(candidate, hello.Features) {
+	if err := l.checkCertificate(candidate.Identity, getCertificateID(envelope)); err != nil {
+		l.refuseProcess(candidate, err)
+	} else if l.admitNode(candidate, hello.Features) {
 		l.startSession(candidate)
 		l.core.ConnectStore(candidate.Name, candidate.session, hello)
 	}

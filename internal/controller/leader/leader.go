@@ -66,7 +66,9 @@ type Leader struct {
 	core  *core.Core
 	// revocations are those of the core once it is loaded.
 	revocations *machine.Revocations
-	queue       witness.Queue
+	// sharing is nil without ShareRevocations.
+	sharing *revocationSharing
+	queue   witness.Queue
 	// permitCount is the number of groups up to the last one that changed a permit to reboot.
 	permitCount    uint64
 	pendingAnswers []pendingAnswer
@@ -183,6 +185,7 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 		for {
 			l.tickTime.Store(new(time.Now()))
 			l.update(func() {
+				l.syncRevocations()
 				l.tracker.SetTime(time.Now())
 				l.tracker.UpdateWitnesses(l.core.CanStoreWitness)
 				l.publishTracker()

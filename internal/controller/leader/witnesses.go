@@ -131,7 +131,7 @@ func (l *Leader) applyPositionReport(link *gatewayLink, envelope *relay.Envelope
 	if report.IsStore {
 		node.Role = pki.RoleStore
 	}
-	if l.revocations.CheckCertificate(node, getCertificateID(envelope)) != nil {
+	if l.checkCertificate(node, getCertificateID(envelope)) != nil {
 		return // A removed node neither witnesses nor disproves the records. Its Hello gets the refusal.
 	}
 	switch err := l.tracker.Connect(l.lastReportedStream, node.Name, report); {

@@ -203,6 +203,8 @@ func (c *Client) waitForLeader(ctx context.Context, deadline time.Time) (*leader
 				strings.Join(c.addresses, ", "), c.LeaderTimeout, status.Convert(cause).Message())
 		case current != nil:
 			return current, nil
+		case status.Code(cause) == codes.PermissionDenied:
+			return nil, cause // The certificate is revoked, or has a role without access.
 		}
 		for _, wakeup := range c.wakeups {
 			select {

@@ -893,7 +893,9 @@ type CopyReport struct {
 	// Of the latest attempt after which the guest ran here.
 	DiskImpact *v1.DiskImpact `protobuf:"bytes,31,opt,name=disk_impact,json=diskImpact,proto3" json:"disk_impact,omitempty"`
 	// The encoded QemuMachine of a running copy. Many VMs have equal bytes, so the leader decodes each value once.
-	QemuMachine   []byte `protobuf:"bytes,110,opt,name=qemu_machine,json=qemuMachine,proto3" json:"qemu_machine,omitempty"`
+	QemuMachine []byte `protobuf:"bytes,110,opt,name=qemu_machine,json=qemuMachine,proto3" json:"qemu_machine,omitempty"`
+	// The disks of a running copy that have a bridge_slot, in order.
+	BridgeDiskIds []uint64 `protobuf:"fixed64,175,rep,packed,name=bridge_disk_ids,json=bridgeDiskIds,proto3" json:"bridge_disk_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1112,13 @@ func (x *CopyReport) GetQemuMachine() []byte {
 	return nil
 }
 
+func (x *CopyReport) GetBridgeDiskIds() []uint64 {
+	if x != nil {
+		return x.BridgeDiskIds
+	}
+	return nil
+}
+
 type HostCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Not zero if the controller expects a CommandReply.
@@ -1129,6 +1138,8 @@ type HostCommand struct {
 	//	*HostCommand_CheckHealth
 	//	*HostCommand_CheckBoot
 	//	*HostCommand_ConfigureDisks
+	//	*HostCommand_AddDisk
+	//	*HostCommand_RemoveDisk
 	//	*HostCommand_WatchQemuSupport
 	//	*HostCommand_SetNetworkPeers
 	//	*HostCommand_SetReleaseMark
@@ -1307,6 +1318,24 @@ func (x *HostCommand) GetConfigureDisks() *ConfigureDisks {
 	return nil
 }
 
+func (x *HostCommand) GetAddDisk() *AddDisk {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_AddDisk); ok {
+			return x.AddDisk
+		}
+	}
+	return nil
+}
+
+func (x *HostCommand) GetRemoveDisk() *RemoveDisk {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_RemoveDisk); ok {
+			return x.RemoveDisk
+		}
+	}
+	return nil
+}
+
 func (x *HostCommand) GetWatchQemuSupport() *WatchQemuSupport {
 	if x != nil {
 		if x, ok := x.Body.(*HostCommand_WatchQemuSupport); ok {
@@ -1429,6 +1458,14 @@ type HostCommand_ConfigureDisks struct {
 	ConfigureDisks *ConfigureDisks `protobuf:"bytes,170,opt,name=configure_disks,json=configureDisks,proto3,oneof"`
 }
 
+type HostCommand_AddDisk struct {
+	AddDisk *AddDisk `protobuf:"bytes,175,opt,name=add_disk,json=addDisk,proto3,oneof"`
+}
+
+type HostCommand_RemoveDisk struct {
+	RemoveDisk *RemoveDisk `protobuf:"bytes,176,opt,name=remove_disk,json=removeDisk,proto3,oneof"`
+}
+
 type HostCommand_WatchQemuSupport struct {
 	// Only for a host whose Hello has can_report_qemu_support.
 	WatchQemuSupport *WatchQemuSupport `protobuf:"bytes,110,opt,name=watch_qemu_support,json=watchQemuSupport,proto3,oneof"`
@@ -1477,6 +1514,10 @@ func (*HostCommand_CheckHealth) isHostCommand_Body() {}
 func (*HostCommand_CheckBoot) isHostCommand_Body() {}
 
 func (*HostCommand_ConfigureDisks) isHostCommand_Body() {}
+
+func (*HostCommand_AddDisk) isHostCommand_Body() {}
+
+func (*HostCommand_RemoveDisk) isHostCommand_Body() {}
 
 func (*HostCommand_WatchQemuSupport) isHostCommand_Body() {}
 
@@ -2536,6 +2577,8 @@ func (x *DescribeCopy) GetVmId() uint64 {
 // CommandReply follows the CopyReport that shows the command's effect.
 type CommandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// For the RemoveDisk that has removed the disk: the store client's final state.
+	StoreState []byte `protobuf:"bytes,175,opt,name=store_state,json=storeState,proto3" json:"store_state,omitempty"`
 	// CheckHealth: the error is that the machine is going to shut down.
 	IsShutdownScheduled bool   `protobuf:"varint,30,opt,name=is_shutdown_scheduled,json=isShutdownScheduled,proto3" json:"is_shutdown_scheduled,omitempty"`
 	CommandId           uint64 `protobuf:"varint,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
@@ -2582,6 +2625,13 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
 	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CommandReply) GetStoreState() []byte {
+	if x != nil {
+		return x.StoreState
+	}
+	return nil
 }
 
 func (x *CommandReply) GetIsShutdownScheduled() bool {
@@ -2999,6 +3049,137 @@ func (x *DiskSettings) GetSegments() [][]byte {
 	return nil
 }
 
+// AddDisk gives the running copy with grant_number a further disk. After an error it may have the disk, until RemoveDisk.
+type AddDisk struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	VmId        uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	GrantNumber uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	Spec        *v1.DiskSpec           `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
+	// As in a cold start, with the grant number of the copy.
+	Assignment    *DiskAssignment `protobuf:"bytes,4,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddDisk) Reset() {
+	*x = AddDisk{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddDisk) ProtoMessage() {}
+
+func (x *AddDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddDisk.ProtoReflect.Descriptor instead.
+func (*AddDisk) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *AddDisk) GetVmId() uint64 {
+	if x != nil {
+		return x.VmId
+	}
+	return 0
+}
+
+func (x *AddDisk) GetGrantNumber() uint32 {
+	if x != nil {
+		return x.GrantNumber
+	}
+	return 0
+}
+
+func (x *AddDisk) GetSpec() *v1.DiskSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *AddDisk) GetAssignment() *DiskAssignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
+// RemoveDisk succeeds once the running copy with grant_number does not have the disk. It fails while the guest keeps it.
+type RemoveDisk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	GrantNumber   uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	DiskId        uint64                 `protobuf:"fixed64,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveDisk) Reset() {
+	*x = RemoveDisk{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveDisk) ProtoMessage() {}
+
+func (x *RemoveDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveDisk.ProtoReflect.Descriptor instead.
+func (*RemoveDisk) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RemoveDisk) GetVmId() uint64 {
+	if x != nil {
+		return x.VmId
+	}
+	return 0
+}
+
+func (x *RemoveDisk) GetGrantNumber() uint32 {
+	if x != nil {
+		return x.GrantNumber
+	}
+	return 0
+}
+
+func (x *RemoveDisk) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
 var File_internal_rpc_nodepb_host_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
@@ -3061,7 +3242,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x0f\n" +
-	"\rHostHeartbeat\"\xf5\b\n" +
+	"\rHostHeartbeat\"\x9e\t\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
 	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12,\n" +
@@ -3093,8 +3274,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
 	"diskImpact\x12!\n" +
-	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\"\xb7\n" +
-	"\n" +
+	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\x12'\n" +
+	"\x0fbridge_disk_ids\x18\xaf\x01 \x03(\x06R\rbridgeDiskIds\"\xaa\v\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -3112,7 +3293,10 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\fcheck_health\x18\f \x01(\v2\x19.drainless.v1.CheckHealthH\x00R\vcheckHealth\x128\n" +
 	"\n" +
 	"check_boot\x18\r \x01(\v2\x17.drainless.v1.CheckBootH\x00R\tcheckBoot\x12H\n" +
-	"\x0fconfigure_disks\x18\xaa\x01 \x01(\v2\x1c.drainless.v1.ConfigureDisksH\x00R\x0econfigureDisks\x12N\n" +
+	"\x0fconfigure_disks\x18\xaa\x01 \x01(\v2\x1c.drainless.v1.ConfigureDisksH\x00R\x0econfigureDisks\x123\n" +
+	"\badd_disk\x18\xaf\x01 \x01(\v2\x15.drainless.v1.AddDiskH\x00R\aaddDisk\x12<\n" +
+	"\vremove_disk\x18\xb0\x01 \x01(\v2\x18.drainless.v1.RemoveDiskH\x00R\n" +
+	"removeDisk\x12N\n" +
 	"\x12watch_qemu_support\x18n \x01(\v2\x1e.drainless.v1.WatchQemuSupportH\x00R\x10watchQemuSupport\x12H\n" +
 	"\x11set_network_peers\x18P \x01(\v2\x1a.drainless.v1.NetworkPeersH\x00R\x0fsetNetworkPeers\x12E\n" +
 	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12B\n" +
@@ -3203,8 +3387,10 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0econsole_offset\x18\x04 \x01(\x04R\rconsoleOffset\x12#\n" +
 	"\rconsole_input\x18\x05 \x01(\fR\fconsoleInput\"#\n" +
 	"\fDescribeCopy\x12\x13\n" +
-	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\xf2\x02\n" +
-	"\fCommandReply\x122\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\"\x94\x03\n" +
+	"\fCommandReply\x12 \n" +
+	"\vstore_state\x18\xaf\x01 \x01(\fR\n" +
+	"storeState\x122\n" +
 	"\x15is_shutdown_scheduled\x18\x1e \x01(\bR\x13isShutdownScheduled\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12\x14\n" +
@@ -3243,7 +3429,19 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x05disks\x18\x02 \x03(\v2\x1a.drainless.v1.DiskSettingsR\x05disks\"V\n" +
 	"\fDiskSettings\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.drainless.v1.DiskSpecR\x04spec\x12\x1a\n" +
-	"\bsegments\x18\x02 \x03(\fR\bsegments*\xa1\x01\n" +
+	"\bsegments\x18\x02 \x03(\fR\bsegments\"\xab\x01\n" +
+	"\aAddDisk\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12!\n" +
+	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12*\n" +
+	"\x04spec\x18\x03 \x01(\v2\x16.drainless.v1.DiskSpecR\x04spec\x12<\n" +
+	"\n" +
+	"assignment\x18\x04 \x01(\v2\x1c.drainless.v1.DiskAssignmentR\n" +
+	"assignment\"]\n" +
+	"\n" +
+	"RemoveDisk\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x12!\n" +
+	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12\x17\n" +
+	"\adisk_id\x18\x03 \x01(\x06R\x06diskId*\xa1\x01\n" +
 	"\tCopyState\x12\x1a\n" +
 	"\x16COPY_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13COPY_STATE_STARTING\x10\x01\x12\x16\n" +
@@ -3267,7 +3465,7 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),             // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),        // 1: drainless.v1.HostMessage
@@ -3303,49 +3501,51 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(*DomainAnswer)(nil),       // 31: drainless.v1.DomainAnswer
 	(*ConfigureDisks)(nil),     // 32: drainless.v1.ConfigureDisks
 	(*DiskSettings)(nil),       // 33: drainless.v1.DiskSettings
-	nil,                        // 34: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),   // 35: drainless.v1.AttemptResult
-	(*v1.QemuSupport)(nil),     // 36: drainless.v1.QemuSupport
-	(*v1.NetworkStatus)(nil),   // 37: drainless.v1.NetworkStatus
-	(*Origin)(nil),             // 38: drainless.v1.Origin
-	(v1.HandoffPhase)(0),       // 39: drainless.v1.HandoffPhase
-	(*v1.PrecopyProgress)(nil), // 40: drainless.v1.PrecopyProgress
-	(v1.GuestState)(0),         // 41: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),      // 42: drainless.v1.DiskImpact
-	(*LogPosition)(nil),        // 43: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),          // 44: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil),  // 45: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),        // 46: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),     // 47: drainless.v1.GuestStatus
-	(*v1.DiskSpec)(nil),        // 48: drainless.v1.DiskSpec
+	(*AddDisk)(nil),            // 34: drainless.v1.AddDisk
+	(*RemoveDisk)(nil),         // 35: drainless.v1.RemoveDisk
+	nil,                        // 36: drainless.v1.HostHello.LabelsEntry
+	(*v1.AttemptResult)(nil),   // 37: drainless.v1.AttemptResult
+	(*v1.QemuSupport)(nil),     // 38: drainless.v1.QemuSupport
+	(*v1.NetworkStatus)(nil),   // 39: drainless.v1.NetworkStatus
+	(*Origin)(nil),             // 40: drainless.v1.Origin
+	(v1.HandoffPhase)(0),       // 41: drainless.v1.HandoffPhase
+	(*v1.PrecopyProgress)(nil), // 42: drainless.v1.PrecopyProgress
+	(v1.GuestState)(0),         // 43: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),      // 44: drainless.v1.DiskImpact
+	(*LogPosition)(nil),        // 45: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),          // 46: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil),  // 47: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),        // 48: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),     // 49: drainless.v1.GuestStatus
+	(*v1.DiskSpec)(nil),        // 50: drainless.v1.DiskSpec
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
 	8,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
 	9,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	35, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	37, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
 	27, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	36, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
+	38, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
 	5,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
 	3,  // 7: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
 	29, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
 	30, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
-	34, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	36, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
-	37, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	36, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	38, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
+	39, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
 	9,  // 13: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	35, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	38, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	37, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	40, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
 	4,  // 16: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
 	3,  // 17: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
 	29, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
-	37, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	39, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
 	7,  // 20: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
 	0,  // 21: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	39, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	40, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
-	41, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	42, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	41, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	42, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
+	43, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	44, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
 	16, // 26: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
 	18, // 27: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
 	19, // 28: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
@@ -3359,32 +3559,36 @@ var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	12, // 36: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
 	13, // 37: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
 	32, // 38: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
-	28, // 39: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
-	6,  // 40: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
-	3,  // 41: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	31, // 42: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
-	11, // 43: drainless.v1.HostCommand.cut_disks:type_name -> drainless.v1.CutDisks
-	43, // 44: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	44, // 45: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	37, // 46: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	44, // 47: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	15, // 48: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	17, // 49: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	14, // 50: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	14, // 51: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	45, // 52: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	46, // 53: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	47, // 54: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	14, // 55: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	33, // 56: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
-	48, // 57: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
-	1,  // 58: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 59: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	59, // [59:60] is the sub-list for method output_type
-	58, // [58:59] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	34, // 39: drainless.v1.HostCommand.add_disk:type_name -> drainless.v1.AddDisk
+	35, // 40: drainless.v1.HostCommand.remove_disk:type_name -> drainless.v1.RemoveDisk
+	28, // 41: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	6,  // 42: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
+	3,  // 43: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	31, // 44: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
+	11, // 45: drainless.v1.HostCommand.cut_disks:type_name -> drainless.v1.CutDisks
+	45, // 46: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	46, // 47: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	39, // 48: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	46, // 49: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	15, // 50: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	17, // 51: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	14, // 52: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	14, // 53: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	47, // 54: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	48, // 55: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	49, // 56: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	14, // 57: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	33, // 58: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
+	50, // 59: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
+	50, // 60: drainless.v1.AddDisk.spec:type_name -> drainless.v1.DiskSpec
+	15, // 61: drainless.v1.AddDisk.assignment:type_name -> drainless.v1.DiskAssignment
+	1,  // 62: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 63: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	63, // [63:64] is the sub-list for method output_type
+	62, // [62:63] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -3419,6 +3623,8 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_CheckHealth)(nil),
 		(*HostCommand_CheckBoot)(nil),
 		(*HostCommand_ConfigureDisks)(nil),
+		(*HostCommand_AddDisk)(nil),
+		(*HostCommand_RemoveDisk)(nil),
 		(*HostCommand_WatchQemuSupport)(nil),
 		(*HostCommand_SetNetworkPeers)(nil),
 		(*HostCommand_SetReleaseMark)(nil),
@@ -3431,7 +3637,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

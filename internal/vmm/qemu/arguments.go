@@ -39,6 +39,14 @@ func getRingSize(disk *apiv1.DiskSpec) uint32 { return 1 << bits.Len32(disk.Queu
 
 func escapeOptionValue(value string) string { return strings.ReplaceAll(value, ",", ",,") }
 
+// getReconnectOption returns the shortest interval at which a disk's socket can look for its agent.
+func getReconnectOption(qemuVersion version) (name string, value int) {
+	if qemuVersion.isAtLeast(9, 2) {
+		return "reconnect-ms", 10
+	}
+	return "reconnect", 1
+}
+
 // buildArguments returns QEMU's command line for a validated spec. The kernel
 // command line is the only free text in it, and is an argument of its own.
 func buildArguments(plan launchPlan) []string {
@@ -59,16 +67,14 @@ func buildArguments(plan launchPlan) []string {
 		"-chardev", fmt.Sprintf("pipe,id=%s,path=%s", consoleID, escapeOptionValue(filepath.Join(config.Directory, serialFilePrefix))),
 		"-serial", "chardev:"+consoleID,
 	)
-	reconnectOption := "reconnect=1"
-	if plan.version.isAtLeast(9, 2) {
-		reconnectOption = "reconnect-ms=10"
-	}
+	arguments = append(arguments, buildBridgeArguments(plan.machine)...)
+	reconnectName, reconnectValue := getReconnectOption(plan.version)
 	for index, disk := range config.Spec.Disks {
-		id := fmt.Sprint(diskIDPrefix, index)
+		id := getDiskID(config.Spec, index)
 		arguments = append(arguments,
-			"-chardev", fmt.Sprintf("socket,id=%s,path=%s,%s", id, escapeOptionValue(config.DiskSockets[index]), reconnectOption),
+			"-chardev", fmt.Sprintf("socket,id=%s,path=%s,%s=%d", id, escapeOptionValue(config.DiskSockets[index]), reconnectName, reconnectValue),
 			"-device", fmt.Sprintf("vhost-user-blk-pci,id=%s,chardev=%[1]s,num-queues=%d,queue-size=%d,bootindex=%d",
-				id, disk.QueueCount, max(getRingSize(disk), plan.machine.MinRingSize), index+1))
+				id, disk.QueueCount, max(getRingSize(disk), plan.machine.MinRingSize), index+1)+formatDiskAddress(disk))
 	}
 	arguments = append(arguments, buildNICArguments(plan)...)
 	if plan.machine.HasPanicDevice {

@@ -88,6 +88,7 @@ func (i *instance) inspectMachine(ctx context.Context, spec *apiv1.VmSpec) (unav
 	machine.MachineType = strings.TrimSuffix(machine.MachineType, "-machine")
 	machine.MemoryPaddingBytes = memoryBytes - spec.MemoryBytes
 	machine.HasPanicDevice = slices.Contains(devices, device{panicDeviceID})
+	machine.HasDiskBridge = slices.Contains(devices, device{diskBridgeID})
 	i.machine = machine
 	return unavailableFeatures, nil
 }
@@ -136,7 +137,7 @@ func (i *instance) inspectRingSizes(ctx context.Context, plan launchPlan) error 
 		var queue struct {
 			Size uint32 `json:"vring-num-default"`
 		}
-		path := fmt.Sprintf("/machine/peripheral/%s%d/virtio-backend", diskIDPrefix, index)
+		path := fmt.Sprintf("/machine/peripheral/%s/virtio-backend", getDiskID(plan.Spec, index))
 		if err := i.qmp.execute(ctx, "x-query-virtio-queue-status", object{"path": path, "queue": 0}, &queue); err != nil && !isRefusal(err) {
 			return err
 		}

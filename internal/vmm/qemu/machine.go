@@ -45,7 +45,7 @@ func planMachine(config vmm.Config, qemuVersion version) (*apiv1.QemuMachine, er
 		}
 		return machine, err
 	}
-	machine := &apiv1.QemuMachine{MachineType: selectMachineType(qemuVersion), HasPanicDevice: true}
+	machine := &apiv1.QemuMachine{MachineType: selectMachineType(qemuVersion), HasPanicDevice: true, HasDiskBridge: config.Spec.HasDiskBridge}
 	if config.Spec.GetQemu().UsesTCG() && !qemuVersion.isAtLeast(9, 0) {
 		machine.MemoryPaddingBytes = tcgPaddingBytes
 	}

@@ -17,7 +17,7 @@ const (
 	minMemoryBytes       = 16 << 20
 	minUEFIMemoryBytes   = 128 << 20
 	maxVCPUCount         = 255
-	maxDiskCount         = 16
+	maxDiskCount         = apiv1.MaxDiskCount
 	maxQueueCount        = 256
 	minQueueDepth        = 4
 	maxQueueDepth        = 1024
@@ -76,7 +76,7 @@ func ValidateSpec(vmSpec *apiv1.VmSpec) error {
 			return fmt.Errorf("queue_depth is %d, expected %d to %d", disk.QueueDepth, minQueueDepth, maxQueueDepth)
 		}
 	}
-	return nil
+	return checkBridgeSlots(vmSpec)
 }
 
 // CheckBootMemory returns an error if the firmware would hang for lack of memory.

@@ -27,6 +27,8 @@ const (
 	ControlGuest
 	Describe
 	ConfigureDisks
+	AddDisk
+	RemoveDisk
 )
 
 // Key identifies a command. A command with other arguments has another key.
@@ -92,6 +94,11 @@ func (s *Set) Find(key Key) *Call {
 		return s.calls[index]
 	}
 	return nil
+}
+
+// HasUnanswered reports whether the host's current session has had a command of kind, and has not replied.
+func (s *Set) HasUnanswered(kind Kind) bool {
+	return slices.ContainsFunc(s.calls, func(k *Call) bool { return k.Kind == kind && k.IsSent() && k.Reply == nil })
 }
 
 // ScanRequired yields the calls that the current reconciliation has asked for.

@@ -67,10 +67,7 @@ func (s *Set) ContinueDiskCounters() {
 func (s *Set) DetachDisks() {
 	s.savePendingConfirmation()
 	for _, l := range s.ledgers {
-		edited := l.editRecord()
-		edited.LastGrantNumber, edited.RecordedGrantNumber = l.getRecordedNumber(), nil
-		l.set = nil
-		l.disk.LowerExactGrantNumber(edited.LastGrantNumber)
+		l.leaveSet()
 	}
 	s.ledgers = nil
 }
@@ -139,17 +136,21 @@ func (s *Set) IssueGrant(permit Permit, host *record.Host, attemptID uint64) *re
 // SignGrants returns the disks of holder's assignment. source is empty for a cold start.
 func (s *Set) SignGrants(permit Permit, holder *record.Holder, source string) (assignments []*nodepb.DiskAssignment) {
 	for _, l := range s.ledgers {
-		d := l.disk
-		assignment := &nodepb.DiskAssignment{Segments: s.config.Storage.SignConfigurations(d, 0), Grant: l.signGrant(permit, vdisk.Grant{
-			Number: holder.GrantNumber, Host: holder.Host, BootID: holder.BootId, Attempt: holder.AttemptId,
-			Scope: vdisk.GrantScope{VM: s.record.Spec.Id, Source: source},
-		})}
-		if source == "" {
-			assignment.EndedGrants, assignment.MergedStoreState, assignment.ExactStoreState = d.EndedGrants, d.StoreState, d.BuildExactState(holder.GrantNumber)
-		}
-		assignments = append(assignments, assignment)
+		assignments = append(assignments, s.signAssignment(permit, l, holder, source))
 	}
 	return assignments
+}
+
+func (s *Set) signAssignment(permit Permit, l *Ledger, holder *record.Holder, source string) *nodepb.DiskAssignment {
+	d := l.disk
+	assignment := &nodepb.DiskAssignment{Segments: s.config.Storage.SignConfigurations(d, 0), Grant: l.signGrant(permit, vdisk.Grant{
+		Number: holder.GrantNumber, Host: holder.Host, BootID: holder.BootId, Attempt: holder.AttemptId,
+		Scope: vdisk.GrantScope{VM: s.record.Spec.Id, Source: source},
+	})}
+	if source == "" {
+		assignment.EndedGrants, assignment.MergedStoreState, assignment.ExactStoreState = d.EndedGrants, d.StoreState, d.BuildExactState(holder.GrantNumber)
+	}
+	return assignment
 }
 
 // signGrant is the only function of the controller that signs a grant.

@@ -1,0 +1,291 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/calls"
+	"drainless/internal/controller/core/grants"
+	"drainless/internal/controller/core/text"
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
+)
+
+// detachTimeout is how long a DetachDisk call waits for a guest.
+const detachTimeout = 30 * time.Second
+
+const (
+	diskPlugged   = apiv1.PlugState_PLUG_STATE_UNSPECIFIED
+	diskAttaching = apiv1.PlugState_PLUG_STATE_ATTACHING
+	diskDetaching = apiv1.PlugState_PLUG_STATE_DETACHING
+)
+
+// AttachDisk implements the operator API.
+func (c *Core) AttachDisk(request *apiv1.AttachDiskRequest) (Query[*apiv1.Vm], error) {
+	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
+		d, err := apicall.FindByName(&c.disksByName, "disk", request.DiskName)
+		switch {
+		case err != nil:
+			return err
+		case d.vm != nil:
+			return apicall.NewStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
+		case d.OperatorGrantNumber != 0 && !d.IsIncomplete:
+			return apicall.NewStateError("disk %q has an import or export that has not completed", d.Name)
+		}
+		vmPermit, err := authorizeDiskChange(c, v)
+		if err != nil {
+			return err
+		}
+		spec := newSpecWithDisk(v, d, request)
+		if err := c.validateSpecLimits(withoutGroup(spec)); err != nil {
+			return err
+		}
+		if err := c.config.ValidateSpec(spec); err != nil {
+			return apicall.NewInvalidError("VM %q: %v", spec.Name, err)
+		}
+		diskPermit, err := d.ledger.Authorize(grants.ForGrant)
+		if err = cmp.Or(err, d.ledger.EnsureImportComplete()); err != nil {
+			return err
+		}
+		if !v.IsActive {
+			v.grants.AdmitDisk(vmPermit, diskPermit, d.ledger)
+		} else if reason := d.DescribeWait(); reason != "" {
+			return apicall.NewStateError("%s", reason)
+		} else if err := v.grants.AdmitDiskWhileRunning(vmPermit, diskPermit, d.ledger); err != nil {
+			return err
+		}
+		replaceDisks(c, v, spec)
+		return nil
+	})
+	return c.newVMQuery(vmID, true, func(v *vm) (bool, error) {
+		index := v.findDiskByName(request.DiskName)
+		if index < 0 {
+			return false, status.Errorf(codes.Aborted, "disk %q is not attached: %s", request.DiskName, cmp.Or(v.Reason, "it was detached meanwhile"))
+		}
+		if v.Spec.Disks[index].PlugState == diskPlugged || !v.IsActive {
+			return true, nil
+		}
+		return false, checkOwnerReachable(c, v)
+	}), err
+}
+
+// withoutGroup is for the validation of a VM that needs no further room in its group.
+func withoutGroup(spec *apiv1.VmSpec) *apiv1.VmSpec {
+	spec = proto.CloneOf(spec)
+	spec.Group = ""
+	return spec
+}
+
+func newSpecWithDisk(v *vm, d *disk, request *apiv1.AttachDiskRequest) *apiv1.VmSpec {
+	spec := proto.CloneOf(v.Spec)
+	added := &apiv1.DiskSpec{Name: d.Name, QueueCount: cmp.Or(request.QueueCount, spec.Disks[0].QueueCount), QueueDepth: cmp.Or(request.QueueDepth, spec.Disks[0].QueueDepth)}
+	if d.fillDiskSpec(added); spec.GetQemu() != nil {
+		spec.HasDiskBridge, added.BridgeSlot = true, 1
+		for slices.ContainsFunc(spec.Disks, func(other *apiv1.DiskSpec) bool { return other.BridgeSlot == added.BridgeSlot }) {
+			added.BridgeSlot++
+		}
+	}
+	if v.IsActive {
+		added.PlugState = diskAttaching
+	}
+	spec.Disks = append(spec.Disks, added)
+	return spec
+}
+
+// DetachDisk implements the operator API.
+func (c *Core) DetachDisk(request *apiv1.DetachDiskRequest) (Query[*apiv1.Vm], error) {
+	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
+		index := v.findDiskByName(request.DiskName)
+		switch {
+		case index < 0:
+			return status.Errorf(codes.NotFound, "VM %q has no disk %.100q", v.Spec.Name, request.DiskName)
+		case v.IsActive && v.Spec.Disks[index].PlugState == diskDetaching:
+			return nil
+		case len(v.Spec.Disks) == 1:
+			return apicall.NewStateError("disk %q is the last one of VM %q", request.DiskName, v.Spec.Name)
+		case v.IsActive && v.Spec.Disks[index].BridgeSlot == 0:
+			return apicall.NewStateError("only a disk that `vm attach` has given to a QEMU VM can leave while that runs; detach disk %q after `vm stop %s`", request.DiskName, v.Spec.Name)
+		}
+		if _, err := authorizeDiskChange(c, v); err != nil {
+			return err
+		}
+		if v.IsActive {
+			v.setPlugState(index, diskDetaching)
+		} else {
+			dropDisk(c, v, index)
+		}
+		return nil
+	})
+	deadline := c.clock.Now().Add(detachTimeout)
+	return c.newVMQuery(vmID, true, func(v *vm) (bool, error) {
+		switch {
+		case v.findDiskByName(request.DiskName) < 0:
+			return true, nil
+		case !v.IsActive:
+			return false, status.Errorf(codes.Aborted, "VM %q has ended; disk %q leaves at its next start, or when the command is repeated", v.Spec.Name, request.DiskName)
+		case c.clock.IsDeadlineReached(deadline):
+			return false, status.Errorf(codes.Aborted, "VM %q has not released disk %q within %s; the disk leaves once it does", v.Spec.Name, request.DiskName, detachTimeout)
+		}
+		c.scheduleReconcile(v, deadline)
+		return false, checkOwnerReachable(c, v)
+	}), err
+}
+
+// checkOwnerReachable requires that v is active.
+func checkOwnerReachable(c *Core, v *vm) error {
+	if owner := c.getOwner(v); owner.IsUnreachable() {
+		return status.Errorf(codes.Aborted, "host %s is disconnected; it continues the change of VM %q once it is back", owner.Name, v.Spec.Name)
+	}
+	return nil
+}
+
+// authorizeDiskChange requires that v is known to be stopped, or runs and can change its disks.
+func authorizeDiskChange(c *Core, v *vm) (permit grants.Permit, err error) {
+	name := v.Spec.Name
+	switch {
+	case v.Spec.GetLibvirt() != nil:
+		err = apicall.NewStateError("libvirt owns the definition of VM %q", name)
+	case v.attempt != nil || v.Start != nil || v.Stop != nil:
+		err = apicall.NewStateError("VM %q is starting, stopping or migrating; its disks can change afterwards", name)
+	case !v.IsActive && (len(v.boundHosts) > 0 || v.HasUnconfirmedCopy && v.IsLost || v.grants.IsStale()):
+		err = apicall.NewStateError("VM %q is not known to be stopped; its disks can change after `vm stop %[1]s`", name)
+	case !v.IsActive:
+	case v.Spec.GetQemu() == nil:
+		err = apicall.NewStateError("VM %q is a stand-in VM; its disks can change after `vm stop %[1]s`", name)
+	case !v.Spec.HasDiskBridge:
+		err = apicall.NewStateError("VM %q has booted without a bridge for further disks; it gets one at `vm reboot %[1]s`", name)
+	case c.getOwnerReport(v).GetState() != copyRunning:
+		err = apicall.NewStateError("host %s does not report VM %q as running", v.Owner.Host, name)
+	case v.findChangingDisk() >= 0:
+		err = apicall.NewStateError("disk %q of VM %q is still being attached or detached", v.Spec.Disks[v.findChangingDisk()].Name, name)
+	}
+	if err = cmp.Or(c.Features.CheckEnabled(feature.DiskSettings, "a change of a VM's disks"), err); err != nil {
+		return permit, err
+	}
+	return v.grants.Authorize(grants.ForGrant)
+}
+
+func (v *vm) findDiskByName(name string) int {
+	return slices.IndexFunc(v.Spec.Disks, func(spec *apiv1.DiskSpec) bool { return spec.Name == name })
+}
+
+// findChangingDisk returns the index of the one disk with a PlugState, or -1.
+func (v *vm) findChangingDisk() int {
+	return slices.IndexFunc(v.Spec.Disks, func(spec *apiv1.DiskSpec) bool { return spec.PlugState != diskPlugged })
+}
+
+func (v *vm) setPlugState(index int, state apiv1.PlugState) {
+	spec := proto.CloneOf(v.Spec)
+	spec.Disks[index].PlugState = state
+	v.edit().Spec = spec
+}
+
+func dropDisk(c *Core, v *vm, index int) {
+	spec := proto.CloneOf(v.Spec)
+	spec.Disks = slices.Delete(spec.Disks, index, index+1)
+	replaceDisks(c, v, spec)
+}
+
+// replaceDisks gives v a spec whose disks all have records, and belong to no other VM.
+func replaceDisks(c *Core, v *vm, spec *apiv1.VmSpec) {
+	for _, d := range v.disks {
+		d.vm = nil
+	}
+	v.disks = nil
+	var ledgers []*grants.Ledger
+	for _, diskSpec := range spec.ListStoreDisks() {
+		d := c.disks[diskSpec.Id]
+		d.vm, v.disks, ledgers = v, append(v.disks, d), append(ledgers, d.ledger)
+	}
+	v.grants.ReplaceDisks(ledgers)
+	v.edit().Spec = spec
+}
+
+// prepareDisksForBoot precedes the grant of a cold start. It finishes a change that the last copy has left open.
+func prepareDisksForBoot(c *Core, v *vm) {
+	if index := v.findChangingDisk(); index >= 0 && v.Spec.Disks[index].PlugState == diskDetaching {
+		dropDisk(c, v, index)
+	} else if index >= 0 {
+		v.setPlugState(index, diskPlugged)
+	}
+	if v.Spec.GetQemu() != nil && !v.Spec.HasDiskBridge && c.Features.IsEnabled(feature.DiskSettings) {
+		spec := proto.CloneOf(v.Spec)
+		spec.HasDiskBridge = true
+		v.edit().Spec = spec
+	}
+}
+
+// advanceDiskChange makes the owner's copy and the record of v agree on its disks.
+func advanceDiskChange(c *Core, v *vm, h *host) {
+	report := h.reports[v.Spec.Id]
+	if h != c.getOwner(v) || report.GetState() != copyRunning || v.attempt != nil {
+		return
+	}
+	index, reportedIDs := v.findChangingDisk(), report.BridgeDiskIds
+	expectedIDs := v.Spec.ListBridgeDiskIDs()
+	if index >= 0 {
+		isChanging := func(id uint64) bool { return id == v.Spec.Disks[index].Id }
+		expectedIDs, reportedIDs = slices.DeleteFunc(expectedIDs, isChanging), slices.DeleteFunc(slices.Clone(reportedIDs), isChanging)
+	}
+	switch {
+	case !slices.Equal(expectedIDs, reportedIDs):
+		// Only a restore makes them differ.
+		if reply := c.requireDescription(v, h); c.verifyGrants(v, h, reply) {
+			adoptDisks(c, v, h, reply.Assignment)
+		}
+	case index < 0:
+	case v.Spec.Disks[index].PlugState == diskAttaching:
+		advanceAttachment(c, v, h, index)
+	default:
+		advanceDetachment(c, v, h, index)
+	}
+}
+
+func advanceAttachment(c *Core, v *vm, h *host, index int) {
+	permit, err := v.grants.Authorize(grants.ForGrant)
+	if c.waitForGrants(v, err) {
+		return
+	}
+	spec := v.Spec.Disks[index]
+	call := v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.AddDisk, Number: spec.Id})
+	call.SendRequest(func() *nodepb.HostCommand {
+		return &nodepb.HostCommand{Body: &nodepb.HostCommand_AddDisk{AddDisk: &nodepb.AddDisk{
+			VmId: v.Spec.Id, GrantNumber: v.Owner.GrantNumber, Spec: spec, Assignment: v.grants.SignOwnerGrant(permit, v.disks[index].ledger),
+		}}}
+	})
+	switch {
+	case call.HasSucceeded():
+		v.setPlugState(index, diskPlugged)
+	case call.Reply != nil:
+		v.edit().Reason = text.TruncateReason("could not attach disk " + spec.Name + ": " + call.Reply.Error)
+		v.setPlugState(index, diskDetaching)
+		advanceDetachment(c, v, h, index)
+	}
+}
+
+func advanceDetachment(c *Core, v *vm, h *host, index int) {
+	d := v.disks[index]
+	call := v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.RemoveDisk, Number: d.Id})
+	call.SendUntilSuccess(func() *nodepb.HostCommand {
+		return &nodepb.HostCommand{Body: &nodepb.HostCommand_RemoveDisk{RemoveDisk: &nodepb.RemoveDisk{VmId: v.Spec.Id, GrantNumber: v.Owner.GrantNumber, DiskId: d.Id}}}
+	})
+	if !call.HasSucceeded() {
+		return
+	}
+	if err := v.grants.SaveDetachedState(d.ledger, call.Reply.StoreState); err != nil {
+		c.config.Logger.Warn("ignoring a host's store state", "host", h.Name, "error", err)
+	}
+	dropDisk(c, v, index)
+}
+
+// isChangingDisks reports whether a command that changes the disks of v awaits its reply, which takes a bounded time.
+func (v *vm) isChangingDisks() bool {
+	return v.calls.HasUnanswered(calls.AddDisk) || v.calls.HasUnanswered(calls.RemoveDisk)
+}

@@ -1,0 +1,116 @@
+package qemu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/clock"
+	"drainless/internal/vmm"
+)
+
+// The root bus takes no device while the guest runs, so further disks are on one PCI bridge, with ACPI hot-plug.
+const (
+	diskBridgeID = "bridge"
+	// diskBridgeSlot is between the disks and the NICs of the root bus.
+	diskBridgeSlot = firstNICSlot - 1
+	// ejectTimeout also bounds the time for which a removal delays a migration.
+	ejectTimeout = 3 * time.Second
+)
+
+func getDiskID(spec *apiv1.VmSpec, index int) string {
+	return fmt.Sprint(diskIDPrefix, spec.GetDiskSlot(index))
+}
+
+// buildBridgeArguments precede those of the disks. Without the reserves, the firmware gives an empty bridge no address space.
+func buildBridgeArguments(machine *apiv1.QemuMachine) []string {
+	if !machine.HasDiskBridge {
+		return nil
+	}
+	return []string{"-device", fmt.Sprintf("pci-bridge,id=%s,chassis_nr=1,shpc=off,io-reserve=4K,mem-reserve=4M,addr=%#x", diskBridgeID, diskBridgeSlot)}
+}
+
+func formatDiskAddress(disk *apiv1.DiskSpec) string {
+	if disk.BridgeSlot == 0 {
+		return ""
+	}
+	return fmt.Sprintf(",bus=%s,addr=%#x", diskBridgeID, disk.BridgeSlot)
+}
+
+// checkBridgeSlots requires distinct slots, which follow the disks without one.
+func checkBridgeSlots(spec *apiv1.VmSpec) error {
+	var usedSlots []uint32
+	for _, disk := range spec.Disks {
+		slot := disk.BridgeSlot
+		if slot > apiv1.MaxDiskCount || slices.Contains(usedSlots, slot) || slot == 0 && len(usedSlots) > 0 || slot != 0 && !spec.HasDiskBridge {
+			return fmt.Errorf("bridge_slot is %d after %v, expected a free one up to %d in a VM with has_disk_bridge", slot, usedSlots, apiv1.MaxDiskCount)
+		}
+		if slot != 0 {
+			usedSlots = append(usedSlots, slot)
+		}
+	}
+	return nil
+}
+
+// findDisk reports which of the two parts of a disk exist.
+func (i *instance) findDisk(ctx context.Context, id string) (hasSocket, hasDevice bool, err error) {
+	type socket struct{ Label string }
+	type device struct{ Name string }
+	var sockets []socket
+	var devices []device
+	if err = i.qmp.execute(ctx, "query-chardev", nil, &sockets); err == nil {
+		err = i.qmp.execute(ctx, "qom-list", object{"path": "/machine/peripheral"}, &devices)
+	}
+	return slices.Contains(sockets, socket{id}), slices.Contains(devices, device{id}), err
+}
+
+// AddDisk implements vmm.DiskPlugger.
+func (i *instance) AddDisk(ctx context.Context, spec *apiv1.VmSpec, index int, socketPath string) error {
+	if !i.machine.HasDiskBridge {
+		return errors.New("the guest has booted without a bridge for further disks; it gets one at `vm reboot`")
+	}
+	id, disk := getDiskID(spec, index), spec.Disks[index]
+	hasSocket, hasDevice, err := i.findDisk(ctx, id)
+	if err != nil || hasDevice {
+		return err
+	}
+	if !hasSocket {
+		socket := object{"addr": object{"type": "unix", "data": object{"path": socketPath}}, "server": false}
+		name, value := getReconnectOption(i.version)
+		socket[name] = value
+		if err := i.qmp.execute(ctx, "chardev-add", object{"id": id, "backend": object{"type": "socket", "data": socket}}, nil); err != nil {
+			return err
+		}
+	}
+	return i.qmp.execute(ctx, "device_add", object{
+		"driver": "vhost-user-blk-pci", "id": id, "chardev": id, "bus": diskBridgeID, "addr": fmt.Sprintf("%#x", disk.BridgeSlot),
+		"num-queues": disk.QueueCount, "queue-size": max(getRingSize(disk), i.machine.MinRingSize),
+	}, nil)
+}
+
+// RemoveDisk implements vmm.DiskPlugger.
+func (i *instance) RemoveDisk(ctx context.Context, spec *apiv1.VmSpec, index int) error {
+	id, hasAsked := getDiskID(spec, index), false
+	for deadline := time.Now().Add(ejectTimeout); time.Now().Before(deadline); {
+		hasSocket, hasDevice, err := i.findDisk(ctx, id)
+		switch {
+		case err != nil || !hasSocket:
+			return err
+		case !hasDevice:
+			err = i.qmp.execute(ctx, "chardev-remove", object{"id": id}, nil)
+		case !hasAsked:
+			hasAsked, err = true, i.qmp.execute(ctx, "device_del", object{"id": id}, nil)
+		}
+		// QEMU refuses a repeated request, and a socket whose device it has yet to free.
+		if err != nil && !isRefusal(err) {
+			return err
+		}
+		if err := clock.Sleep(ctx, reconnectPollInterval); err != nil {
+			return err
+		}
+	}
+	return vmm.ErrDiskInUse
+}
