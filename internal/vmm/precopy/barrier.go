@@ -21,7 +21,12 @@ func (c *Copier) waitForBarrier(ctx context.Context, pauseTime time.Time) error 
 	if err := c.Converge(ctx, true); err != nil {
 		return err
 	}
-	// The first round takes what the wait has accumulated, so that the last is short.
+	// The first rounds take what the wait has accumulated, so that the last is short.
+	if lead := time.Until(pauseTime); lead > 2*earlyRoundLead {
+		if err := c.sendRoundAhead(ctx, pauseTime, lead, negligibleBytes); err != nil {
+			return err
+		}
+	}
 	if err := c.sendRoundAhead(ctx, pauseTime, earlyRoundLead, negligibleBytes); err != nil {
 		return err
 	}

@@ -94,6 +94,15 @@ func (c *convergence) getMaxIdleTime() time.Duration {
 	return time.Duration(min(1, maxIdleBytes/c.dirtyBytesPerSecond) * float64(time.Second))
 }
 
+// getWaitingRoundInterval returns the time between two rounds of a transfer that has waited for its permission
+// for waitedTime. It grows, because the rounds of many waiting guests delay those that they wait for.
+func (c *convergence) getWaitingRoundInterval(waitedTime time.Duration) time.Duration {
+	// maxInterval is below the idle timeout of the stream.
+	const minInterval, maxInterval = 2 * time.Second, 10 * time.Second
+	limit := min(max(waitedTime, minInterval), maxInterval)
+	return time.Duration(min(limit.Seconds(), 2*maxIdleBytes/c.dirtyBytesPerSecond) * float64(time.Second))
+}
+
 // shouldPause reports whether to pause with dirtyBytes left. If not, it may have
 // raised c.throttle or set c.cannotConverge, and a round must precede the next call. isUrgent does not
 // wait for the dirty set to stop shrinking.

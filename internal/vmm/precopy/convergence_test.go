@@ -122,3 +122,11 @@ func TestForecastHoldsWhenLaterRoundsAreSlower(t *testing.T) {
 		require.Less(t, sentBytes, 2.6*memoryBytes, "at %v of the link's rate", dirtyShare)
 	}
 }
+
+func TestRoundsOfAWaitingGuestBecomeRareOnlyIfItIsQuiet(t *testing.T) {
+	quiet, busy := convergence{dirtyBytesPerSecond: 32 << 10}, convergence{dirtyBytesPerSecond: 4 * maxIdleBytes}
+	for waitedTime, expected := range map[time.Duration]time.Duration{0: 2 * time.Second, 5 * time.Second: 5 * time.Second, time.Hour: 10 * time.Second} {
+		require.Equal(t, expected, quiet.getWaitingRoundInterval(waitedTime))
+		require.Equal(t, time.Second/2, busy.getWaitingRoundInterval(waitedTime))
+	}
+}

@@ -92,7 +92,8 @@ func (c *Copier) Converge(ctx context.Context, isUrgent bool) error {
 // WaitForPauseTime keeps the dirty set small until the pause is permitted and the
 // time of any barrier has come.
 func (c *Copier) WaitForPauseTime(ctx context.Context) (hasBarrier bool, err error) {
-	for timeout := KeepaliveInterval; ; timeout = max(KeepaliveInterval, 2*c.policy.getMaxIdleTime()) {
+	startTime := time.Now()
+	for timeout := KeepaliveInterval; ; timeout = max(KeepaliveInterval, c.policy.getWaitingRoundInterval(time.Since(startTime))) {
 		barrierTime, isPermitted, err := c.stream.WaitForPausePermission(timeout)
 		switch {
 		case err != nil, isPermitted && barrierTime.IsZero():
