@@ -9,12 +9,10 @@ import (
 	"io"
 	"maps"
 	"math"
-	"net"
 	"os"
 	"slices"
 	"sync"
-
-	"golang.org/x/sys/unix"
+	"syscall"
 
 	"drainless/internal/virtio/guestmem"
 )
@@ -38,12 +36,27 @@ type packetHeader struct {
 	// Number orders the packets of all channels.
 	Number        uint64
 	ZeroPageCount uint32
-	_             [28]byte
+	Reserved      [28]byte
 	BlockName     [256]byte
 	Offsets       [packetPageCount]uint64
 }
 
 var packetHeaderBytes = binary.Size(packetHeader{})
+
+// decodePacketHeader avoids the reflection of binary.Decode.
+func decodePacketHeader(encoded []byte) (header packetHeader) {
+	reader := fieldReader{rest: encoded}
+	for _, field := range []*uint32{&header.Magic, &header.Version, &header.Flags, &header.OffsetCount, &header.PageCount, &header.DataBytes} {
+		*field = uint32(reader.readNumber(4))
+	}
+	header.Number, header.ZeroPageCount = reader.readNumber(8), uint32(reader.readNumber(4))
+	reader.readBytes(uint64(len(header.Reserved)))
+	copy(header.BlockName[:], reader.readBytes(uint64(len(header.BlockName))))
+	for index := range header.Offsets {
+		header.Offsets[index] = reader.readNumber(8)
+	}
+	return header
+}
 
 // devicePage is the latest version of a page outside the guest's memory.
 type devicePage struct {
@@ -80,7 +93,9 @@ type multifdReader struct {
 }
 
 type multifdChannel struct {
-	socket *net.UnixConn
+	socket *multifdSocket
+	// stopWriter is closed to end the reads of socket.
+	stopWriter *os.File
 	// mutex is held while a packet is read. packetRead follows each.
 	mutex      sync.Mutex
 	packetRead sync.Cond
@@ -96,15 +111,23 @@ func newMultifdReader(memoryBytes uint64) *multifdReader {
 	return r
 }
 
-// addChannel reads socket until its end, and then closes it.
-func (r *multifdReader) addChannel(socket *net.UnixConn) {
-	c := &multifdChannel{socket: socket}
+// addChannel reads a duplicate of socket until its end or closeChannels.
+func (r *multifdReader) addChannel(socket syscall.Conn) error {
+	stop, stopWriter, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer stop.Close()
+	c := &multifdChannel{stopWriter: stopWriter}
+	if c.socket, err = newMultifdSocket(socket, stop); err != nil {
+		return errors.Join(err, stopWriter.Close())
+	}
 	c.packetRead.L = &c.mutex
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.channels = append(r.channels, c)
 	go func() {
-		defer socket.Close()
+		defer c.socket.close()
 		r.recordError(r.readChannel(c))
 		r.signalAnnouncement()
 		c.mutex.Lock()
@@ -112,34 +135,34 @@ func (r *multifdReader) addChannel(socket *net.UnixConn) {
 		c.packetRead.Broadcast()
 		c.mutex.Unlock()
 		// A failed write would make QEMU resume a guest that it has stopped.
-		_, _ = io.Copy(io.Discard, socket)
+		_, _ = io.Copy(io.Discard, c.socket)
 	}()
+	return nil
 }
 
 func (r *multifdReader) readChannel(c *multifdChannel) error {
-	// A copy from a socket to a file uses splice, which touches no byte.
-	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer null.Close()
 	encoded := make([]byte, packetHeaderBytes)
 	if _, err := io.ReadFull(c.socket, encoded[:multifdGreetingBytes]); err != nil {
 		return err
 	}
 	for {
-		if isOpen, err := waitUntilReadable(c.socket); err != nil || !isOpen {
+		// No byte is consumed without the mutex.
+		if err := c.socket.waitUntilReadable(); err != nil {
 			return err
 		}
 		c.mutex.Lock()
-		if _, err = io.ReadFull(c.socket, encoded); err == nil {
-			err = r.readPacket(encoded, c.socket, null)
+		count, err := io.ReadFull(c.socket, encoded)
+		if err == nil {
+			err = r.readPacket(encoded, c.socket)
 		}
-		r.recordError(err) // Before waitUntilDrained can find the socket empty.
+		isAtEnd := count == 0 && errors.Is(err, io.EOF)
+		if !isAtEnd {
+			r.recordError(err) // Before waitUntilDrained can find the socket empty.
+		}
 		c.packetRead.Broadcast()
 		c.mutex.Unlock()
 		if err != nil {
-			return err
+			return nil
 		}
 	}
 }
@@ -150,26 +173,9 @@ func (r *multifdReader) recordError(err error) {
 	r.err = cmp.Or(r.err, err)
 }
 
-// waitUntilReadable consumes nothing. It returns false at the end of socket.
-func waitUntilReadable(socket *net.UnixConn) (isOpen bool, err error) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return false, err
-	}
-	var count int
-	waitErr := raw.Read(func(descriptor uintptr) bool {
-		count, _, err = unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK)
-		return !errors.Is(err, unix.EAGAIN)
-	})
-	return count > 0, cmp.Or(waitErr, err)
-}
-
 // readPacket takes the pages that encodedHeader announces from data.
-func (r *multifdReader) readPacket(encodedHeader []byte, data io.Reader, null io.Writer) error {
-	var header packetHeader
-	if _, err := binary.Decode(encodedHeader, binary.BigEndian, &header); err != nil {
-		return err
-	}
+func (r *multifdReader) readPacket(encodedHeader []byte, data *multifdSocket) error {
+	header := decodePacketHeader(encodedHeader)
 	if header.Magic != multifdMagic || header.Version != multifdVersion || header.Flags&^multifdFlagSync != 0 || header.ZeroPageCount != 0 || header.PageCount > packetPageCount {
 		return fmt.Errorf("a packet has the magic number %#x, version %d, flags %#x, %d pages and %d zero pages, expected %#x, %d, at most %#x, at most %d and 0",
 			header.Magic, header.Version, header.Flags, header.PageCount, header.ZeroPageCount, multifdMagic, multifdVersion, multifdFlagSync, packetPageCount)
@@ -188,8 +194,7 @@ func (r *multifdReader) readPacket(encodedHeader []byte, data io.Reader, null io
 		r.dirtyLog.Mark(offset, pageBytes)
 	}
 	r.announcePages(len(offsets))
-	_, err := io.CopyN(null, data, int64(len(offsets))*pageBytes)
-	return err
+	return data.discardBytes(len(offsets) * pageBytes)
 }
 
 func (r *multifdReader) readDevicePages(blockName string, offsets []uint64, packetNumber uint64, data io.Reader) error {
@@ -269,7 +274,7 @@ func (r *multifdReader) listChannels() []*multifdChannel {
 // closeChannels fails a migration that still writes.
 func (r *multifdReader) closeChannels() {
 	for _, c := range r.listChannels() {
-		_ = c.socket.Close() // It may be closed already.
+		_ = c.stopWriter.Close() // It may be closed already.
 	}
 	r.permitAllPages()
 }
@@ -279,7 +284,7 @@ func (r *multifdReader) waitUntilDrained() error {
 	r.permitAllPages()
 	for _, c := range r.listChannels() {
 		c.mutex.Lock()
-		for !c.hasEnded && countPipeBytes(c.socket) > 0 {
+		for !c.hasEnded && countUnreadBytes(uintptr(c.socket.socket)) > 0 {
 			c.packetRead.Wait()
 		}
 		c.mutex.Unlock()

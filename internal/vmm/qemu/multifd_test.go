@@ -34,7 +34,7 @@ func newSocketPair(t *testing.T) (local, remote *net.UnixConn) {
 // addTestChannel returns QEMU's end.
 func addTestChannel(t *testing.T, r *multifdReader) *net.UnixConn {
 	local, remote := newSocketPair(t)
-	r.addChannel(local)
+	require.NoError(t, r.addChannel(local))
 	t.Cleanup(r.closeChannels)
 	_, err := remote.Write(make([]byte, multifdGreetingBytes))
 	require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestPacketIsMarkedAtOnceAndBlocksTheNextUntilItIsPermitted(t *testing.T) {
 	waitForAnnouncedCount(t, r, 2)
 	r.permitPages(1)
 	require.Equal(t, []uint64{7, 8}, r.dirtyLog.CollectPages(nil))
-	require.Equal(t, 3*pageBytes+2*packetHeaderBytes, countPipeBytes(r.channels[0].socket))
+	require.Equal(t, 3*pageBytes+2*packetHeaderBytes, countUnreadBytes(uintptr(r.channels[0].socket.socket)))
 	r.permitPages(2)
 	waitForAnnouncedCount(t, r, 3)
 	require.Equal(t, []uint64{1023}, r.dirtyLog.CollectPages(nil))

@@ -30,7 +30,7 @@ import (
 // source's QEMU only names the dirty pages, through multifd. See journal/decisions/qemu-multifd.md.
 const (
 	multifdSocketName       = "qemu.multifd"
-	maxMultifdChannelCount  = 6
+	maxMultifdChannelCount  = 8
 	memoryPerMultifdChannel = 512 << 20
 	// thresholdBytesPerMillisecond converts downtime-limit to the dirty bytes at which QEMU stops the guest.
 	// QEMU's own estimate would be the rate at which the agent discards.
@@ -74,8 +74,8 @@ func getMultifdChannelCount(memoryBytes uint64) int {
 
 // CountMultifdDescriptors returns the most descriptors that multifd adds to the agent's for an outgoing migration of spec.
 func CountMultifdDescriptors(spec *apiv1.VmSpec) int {
-	// A channel has its socket, the holder's duplicate, /dev/null and a pipe for splice.
-	const baseCount, countPerChannel = 6, 5
+	// A channel has three descriptors of its socket, two pipes and /dev/null.
+	const baseCount, countPerChannel = 6, 8
 	if spec.GetQemu() == nil || !usesHugePages(spec.MemoryBytes) {
 		return 0
 	}
@@ -165,20 +165,22 @@ func (o *outgoing) startMultifd(ctx context.Context, c *pageCopy) error {
 	o.relayMutex.Lock()
 	defer o.relayMutex.Unlock()
 	// QEMU opens the channels once the main connection is established.
+	var sockets []syscall.Conn
 	for index := range 1 + c.channelCount {
 		connection, err := listener.Accept()
 		if err != nil {
 			return addOutput(fmt.Errorf("accept connection %d of QEMU's migration: %w", index, err), i.output)
 		}
-		if socket, _ := connection.(*net.UnixConn); index > 0 {
-			c.reader.addChannel(socket)
-		} else if err := errors.Join(o.useSocket(c, socket), socket.Close()); err != nil {
+		defer connection.Close()
+		socket, _ := connection.(*net.UnixConn)
+		if sockets = append(sockets, socket); index == 0 {
+			err = o.useSocket(c, socket)
+		} else {
+			err = c.reader.addChannel(socket)
+		}
+		if err != nil {
 			return err
 		}
-	}
-	sockets := []syscall.Conn{o.stream.Load()}
-	for _, channel := range c.reader.listChannels() {
-		sockets = append(sockets, channel.socket)
 	}
 	// The VM must be able to leave a broken host. Without a holder, an agent's death in the pause resumes the only copy.
 	holder, _ := startStreamHolder(acceptCtx, sockets)

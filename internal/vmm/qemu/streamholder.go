@@ -50,10 +50,11 @@ func startStreamHolder(ctx context.Context, sockets []syscall.Conn) (*os.File, e
 	defer input.Close()
 	files := []*os.File{0: input, firstHeldDescriptor - 1: nil}
 	for _, socket := range sockets {
-		var duplicate *os.File
-		if duplicate, err = duplicateSocket(socket); err != nil {
+		var descriptor int
+		if descriptor, err = duplicateDescriptor(socket); err != nil {
 			break
 		}
+		duplicate := os.NewFile(uintptr(descriptor), "migration")
 		defer duplicate.Close()
 		files = append(files, duplicate)
 	}
@@ -67,17 +68,14 @@ func startStreamHolder(ctx context.Context, sockets []syscall.Conn) (*os.File, e
 	return control, nil
 }
 
-// duplicateSocket differs from net.UnixConn.File in that File.Fd leaves the socket non-blocking.
-func duplicateSocket(socket syscall.Conn) (*os.File, error) {
-	raw, err := socket.SyscallConn()
+// duplicateDescriptor differs from net.UnixConn.File in that the descriptor joins no poller, and stays non-blocking.
+func duplicateDescriptor(file syscall.Conn) (duplicate int, err error) {
+	raw, err := file.SyscallConn()
 	if err != nil {
-		return nil, err
+		return -1, err
 	}
-	var duplicate int
 	if controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) }); controlErr != nil {
-		return nil, controlErr
-	} else if err != nil {
-		return nil, os.NewSyscallError("fcntl", err)
+		return -1, controlErr
 	}
-	return os.NewFile(uintptr(duplicate), "migration"), nil
+	return duplicate, os.NewSyscallError("fcntl", err)
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"syscall"
+	"os"
 	"time"
 
 	"drainless/internal/vmm/precopy"
@@ -99,7 +99,7 @@ func (in *incoming) waitForZeroPages(payload []byte) error {
 }
 
 // countPipeBytes returns 0 for a closed pipe.
-func countPipeBytes(pipe syscall.Conn) (count int) {
+func countPipeBytes(pipe *os.File) (count int) {
 	if raw, err := pipe.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { count = countUnreadBytes(descriptor) })
 	}
