@@ -60,9 +60,23 @@ func testFio(t *testing.T, c *testCluster) {
 
 func TestGuestThatOutrunsTheLinkIsThrottled(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the guest outruns the link only if it has an idle core")
+		t.Skip("its migrations over a slow link take a minute")
 	}
 	runOnEachVersion(t, testThrottling)
+}
+
+// migrateUntilThrottled halves bytesPerSecond after each migration without a throttle, since
+// a guest on a busy machine writes less than the link carries. migrate must require success.
+func migrateUntilThrottled(t *testing.T, bytesPerSecond uint64, migrate func(bytesPerSecond uint64) *apiv1.AttemptMetrics) {
+	const minBytesPerSecond = 2 << 20
+	for ; bytesPerSecond >= minBytesPerSecond; bytesPerSecond /= 2 {
+		metrics := migrate(bytesPerSecond)
+		t.Logf("%d MiB/s: throttle %.2f, pause %s, %d MiB sent", bytesPerSecond>>20, metrics.MaxThrottle, roundDuration(time.Duration(metrics.PauseNs)), metrics.SentBytes>>20)
+		if metrics.MaxThrottle > 0 {
+			return
+		}
+	}
+	require.FailNow(t, "no migration has throttled the guest")
 }
 
 func testThrottling(t *testing.T, c *testCluster) {
@@ -70,15 +84,15 @@ func testThrottling(t *testing.T, c *testCluster) {
 	v.waitForBootCount(1)
 	v.run("head -c 16777216 /dev/urandom >/tmp/source; md5sum </tmp/source >/tmp/sum")
 	v.run("while :; do dd if=/tmp/source of=/tmp/copy bs=1M conv=notrunc; done >/dev/null 2>&1 &")
-	metrics := v.retryAttempt(func() uint64 { return v.startMigration(&apiv1.HandoffOptions{BandwidthBytesPerSecond: 64 << 20}) })
-	t.Logf("throttle %.2f, pause %s, %d MiB sent", metrics.MaxThrottle, roundDuration(time.Duration(metrics.PauseNs)), metrics.SentBytes>>20)
-	require.Positive(t, metrics.MaxThrottle)
+	migrateUntilThrottled(t, 64<<20, func(bytesPerSecond uint64) *apiv1.AttemptMetrics {
+		return v.retryAttempt(func() uint64 { return v.startMigration(&apiv1.HandoffOptions{BandwidthBytesPerSecond: bytesPerSecond}) })
+	})
 	v.run("md5sum </tmp/copy | cmp - /tmp/sum")
 
-	// A first attempt must complete too. Its pause budget is 8 MiB, half of the dirty set.
-	metrics = v.requireCompleted(v.startMigration(&apiv1.HandoffOptions{BandwidthBytesPerSecond: 16 << 20, MaxPauseNs: int64(time.Second)}))
-	t.Logf("throttle %.2f with a pause deadline of 1 s", metrics.MaxThrottle)
-	require.Positive(t, metrics.MaxThrottle)
+	// A first attempt must complete too. Its pause budget is at most 8 MiB, half of the dirty set.
+	migrateUntilThrottled(t, 16<<20, func(bytesPerSecond uint64) *apiv1.AttemptMetrics {
+		return v.requireCompleted(v.startMigration(&apiv1.HandoffOptions{BandwidthBytesPerSecond: bytesPerSecond, MaxPauseNs: int64(time.Second)}))
+	})
 	v.run("md5sum </tmp/copy | cmp - /tmp/sum")
 	v.requireCleanKernelLog()
 }

@@ -14,4 +14,4 @@ With 16 x 64 queues, eight reported pauses of 298 to 385 ms were then within the
 
 **Tests.** `TestReportedPauseIncludesAStartThatOutlastsTheFence`, `TestStopWithoutASyncStartsAtTheLastWriteBeforeIt`. `TestReportedPauseIncludesAResumeThatTheSourceCannotSee` and `TestDestinationReportsAResumeThatTheSourceCannotSee` cover the second fix.
 
-The README lists this as `many-queues-need-a-longer-pause`.
+[qemu-device-pause.md](../../decisions/qemu-device-pause.md) shortens that pause.
