@@ -17,6 +17,7 @@ import (
 	"drainless/internal/agent/network"
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
+	"drainless/internal/platform/fdtable"
 	"drainless/internal/platform/processors"
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/platform/version"
@@ -80,7 +81,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := growDescriptorTable(runtime.lock.Fd()); err != nil {
+	if err := fdtable.Grow(runtime.lock.Fd()); err != nil {
 		return err
 	}
 	a := &agent{

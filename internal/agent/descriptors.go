@@ -14,25 +14,6 @@ import (
 	"drainless/internal/vmm/qemu"
 )
 
-// reservedDescriptorCount is enough for about 400 disks of 8 queues.
-const reservedDescriptorCount = 16384
-
-// growDescriptorTable makes the kernel allocate the process's descriptor table
-// now. It otherwise doubles the table when it is full, and each doubling blocks
-// every thread that needs a descriptor for an RCU grace period of 10 to 50 ms.
-// See journal/decisions/pause-priority.md.
-func growDescriptorTable(openDescriptor uintptr) error {
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return err
-	}
-	duplicate, err := unix.FcntlInt(openDescriptor, unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, reservedDescriptorCount))-1)
-	if err != nil {
-		return fmt.Errorf("grow the descriptor table: %w", err)
-	}
-	return unix.Close(duplicate)
-}
-
 // An instance's descriptors in the agent are at most these sums.
 const (
 	descriptorsPerInstance = 16

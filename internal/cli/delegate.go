@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"drainless/internal/platform/fdtable"
 )
 
 // TestingProgram is the program, and the package, of the test tools.
@@ -29,7 +31,10 @@ func ExecProgram(program string) error {
 		return err
 	}
 	path := filepath.Join(filepath.Dir(executable), program)
-	err = syscall.Exec(path, os.Args, os.Environ())
+	if _, err = os.Stat(path); err == nil {
+		fdtable.GrowBeforeExec() // The guests of a crashed agent wait for the start of the next one.
+		err = syscall.Exec(path, os.Args, os.Environ())
+	}
 	if errors.Is(err, fs.ErrNotExist) && program == TestingProgram {
 		return FormatUsageError("%s does not exist; install the package %s", path, TestingProgram)
 	}

@@ -27,7 +27,7 @@ A VM in a handoff passes no connection, and is adopted as after a crash. So no n
 
 ## Figures
 
-RESULTS
+See below.
 
 The first harness signalled fio and polled for its output inside each guest. With one vCPU that alone gave maxima of 85 to 111 ms without any replacement.
 At 500 requests a second, 15 TCG guests saturate 8 cores, and the same control gave 44 to 141 ms.

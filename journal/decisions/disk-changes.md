@@ -19,7 +19,7 @@ The host is told only outside an attempt, because QEMU accepts a smaller destina
 
 The plan was to charge at dispatch and to exempt replays. Each migration would then release up to 1,024 waiting requests, which is two seconds of a limit of 500.
 Charging at intake leaves the waiting requests in the rings, so a replay has only what was in storage, and neither a handoff nor a snapshot's cut waits for a bucket.
-The burst is 50 ms, because a destination's bucket is full when the guest arrives.
+At first a destination's bucket filled while the guest was on its way, and five restarts in 7 s gave 1,034 requests a second at a limit of 1,000. It now starts empty at the first request.
 
 ## Attaching
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/fault"
 )
 
@@ -80,7 +81,7 @@ func TestMeasureAgentStalls(t *testing.T) {
 		log, err := os.ReadFile(host.LogPath)
 		require.NoError(t, err)
 		t.Log(regexp.MustCompile(`disk_count=.*`).FindAllString(string(log), -1))
-	})
+	}, func(config *cluster.Config) { config.EnableFaults = false })
 }
 
 func readRestartDelay(t *testing.T) time.Duration {

@@ -101,15 +101,15 @@ func TestSettingsRaceWithMigrationsAndCrashes(t *testing.T) {
 
 // It asserts only the upper bound, which a busy machine cannot break.
 func TestLimitHoldsThroughMigrationsAndAnAgentRestart(t *testing.T) {
-	const maxIOPS, queueDepth = 500, 128
+	const maxIOPS, queueDepth = 1000, 512
 	c := startCluster(t, clusterOptions{hostCount: 2})
-	c.createVM("db", fmt.Sprint("--queue-depth=", queueDepth))
-	require.Contains(t, c.RunCommand("disk", "update", "db-0", fmt.Sprint("--max-iops=", maxIOPS)), "limited to 500 IOPS")
+	c.createVM("db", "--iops=0", fmt.Sprint("--queue-depth=", queueDepth))
+	require.Contains(t, c.RunCommand("disk", "update", "db-0", fmt.Sprint("--max-iops=", maxIOPS)), "limited to 1000 IOPS")
 	c.WaitForRequests("db", 2*queueDepth)
 	startTime, startCount := time.Now(), c.GetGuestStatus("db").CompletedCount
 	for range 4 {
 		c.RunCommand("vm", "migrate", "db", "--max-pause=1m")
-		c.WaitForRequests("db", maxIOPS)
+		c.WaitForRequests("db", 3*maxIOPS/2)
 	}
 	require.NoError(t, c.GetNode(c.GetVM("db").Host).Replace(c.Context))
 	c.WaitForRequests("db", maxIOPS)

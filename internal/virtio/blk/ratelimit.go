@@ -25,7 +25,7 @@ type RateLimit struct {
 // rateLimiter has a token bucket for requests and one for bytes. Device.mutex guards it.
 type rateLimiter struct {
 	RateLimit
-	// Each is the time until which its bucket is in debt.
+	// Each is the time until which its bucket is in debt. It is zero before the first request, so that a migration adds no credit.
 	requestDueTime, byteDueTime time.Time
 	isExhausted                 bool
 }
@@ -35,8 +35,7 @@ func (d *Device) SetRateLimit(limit RateLimit) {
 	d.mutex.Lock()
 	isChanged := limit.RequestsPerSecond != d.limiter.RequestsPerSecond || limit.BytesPerSecond != d.limiter.BytesPerSecond
 	if isChanged {
-		now := limit.Now()
-		d.limiter = rateLimiter{RateLimit: limit, requestDueTime: now, byteDueTime: now, isExhausted: d.limiter.isExhausted}
+		d.limiter = rateLimiter{RateLimit: limit, isExhausted: d.limiter.isExhausted}
 	}
 	if d.unlock(); isChanged {
 		d.resumeLimitedIntake()
@@ -63,6 +62,9 @@ func (d *Device) chargeRateLimit(req *request) {
 func chargeBucket(dueTime *time.Time, now time.Time, amount, amountPerSecond uint64) time.Duration {
 	if amountPerSecond == 0 {
 		return 0
+	}
+	if dueTime.IsZero() {
+		*dueTime = now
 	}
 	debt := max(dueTime.Sub(now), -maxBurstTime) + time.Duration(float64(amount)/float64(amountPerSecond)*float64(time.Second))
 	*dueTime = now.Add(debt)
