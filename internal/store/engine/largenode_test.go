@@ -27,7 +27,7 @@ import (
 // sizeVariable makes the test program a store node whose log has that many GiB.
 const sizeVariable = "LARGE_LOG_GIB"
 
-var loadDuration = flag.Duration("large-node-load", 0, "duration of the random reads and overwrites of TestLargeNodes")
+var loadDuration = flag.Duration("large-node-load", 0, "duration of the random reads and overwrites of TestLargeNodes, and a third of that of its deletion")
 
 func TestMain(m *testing.M) {
 	sizeGiB, err := strconv.ParseUint(os.Getenv(sizeVariable), 10, 64)
@@ -135,15 +135,10 @@ func TestLargeNodes(t *testing.T) {
 	measureInterval("deletion", func() {
 		usedBytes := c.GetStore(c.stores[0]).UsedBytes
 		c.RunCommand("disk", "delete", "full-0")
-		startTime := time.Now()
 		c.WaitUntil("the deletion has begun", func() bool { return c.GetStore(c.stores[0]).UsedBytes < usedBytes-diskGiB<<30/100 })
-		t.Logf("the deletion has begun after %s", time.Since(startTime))
-		for _, node := range c.stores {
-			c.WaitUntil(node.Name+" has freed the disk", func() bool { return c.GetStore(node).UsedBytes <= usedBytes-diskGiB<<30 })
-		}
-		time.Sleep(*loadDuration) // Compaction now frees the files.
+		time.Sleep(3 * *loadDuration) // All of 4 TiB takes minutes.
 	})
-	c.logMemory("after the deletion")
+	c.logMemory("during the deletion")
 	// A read-back of the large disk would take hours, since its guest tracks its writes in large ranges.
 	require.NoError(t, c.Stop())
 	report, err := check.Run(c.HistoryDirectory)
