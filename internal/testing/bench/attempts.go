@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"time"
@@ -178,11 +179,11 @@ func countPeakPaused(pauses []metrics.Pause) int {
 	return peakCount
 }
 
-// measureStartSpread returns the largest distance between the starts of the
+// measureStartSpread returns the shortest interval that has the given share of the starts of the
 // synchronized pauses of one round. Those are the first attempts of all its VMs
 // if concurrency lets them be open at once. Otherwise, and for retries, they are
 // the attempts of one barrier.
-func measureStartSpread(pauses []metrics.Pause, attempts []attempt, concurrency int) time.Duration {
+func measureStartSpread(pauses []metrics.Pause, attempts []attempt, concurrency int, share float64) time.Duration {
 	vmCounts := map[uint64]int{}
 	for _, current := range attempts {
 		if current.AttemptNumber == 1 {
@@ -216,7 +217,11 @@ func measureStartSpread(pauses []metrics.Pause, attempts []attempt, concurrency 
 	}
 	var spread time.Duration
 	for _, times := range starts {
-		spread = max(spread, slices.MaxFunc(times, time.Time.Compare).Sub(slices.MinFunc(times, time.Time.Compare)))
+		includedCount, shortest := int(math.Ceil(share*float64(len(times)))), time.Duration(math.MaxInt64)
+		for index, lastTime := range times[includedCount-1:] {
+			shortest = min(shortest, lastTime.Sub(times[index]))
+		}
+		spread = max(spread, shortest)
 	}
 	return spread
 }

@@ -283,7 +283,8 @@ func (run *coordinator) addFigures(report *Report, attempts []attempt, evidence 
 	report.Handoffs.PeakPaused = countPeakPaused(pauses)
 	report.LongestPauseAfterHeal = stats.ToMilliseconds(measurePauseAfterHeal(pauses, attempts))
 	if wave.IsSynchronized {
-		spread := measureStartSpread(pauses, attempts, wave.Concurrency)
+		spread := measureStartSpread(pauses, attempts, wave.Concurrency, 1)
+		report.PauseStartSpreadP995 = stats.ToMilliseconds(measureStartSpread(pauses, attempts, wave.Concurrency, 0.995))
 		if report.PauseStartSpread = stats.ToMilliseconds(spread); spread > maxPauseStartSpread {
 			report.addExemptionDependentReason(fmt.Sprintf("the synchronized pauses of a round began %s apart, and at most %s may",
 				spread.Round(time.Microsecond), maxPauseStartSpread))

@@ -97,17 +97,18 @@ func TestStartSpreadCoversARoundUnlessConcurrencySplitsIt(t *testing.T) {
 	}
 	attempts[3].AttemptNumber = 2
 	pauses := []metrics.Pause{newPause(0, 0, 1), newPause(1, 30, 1), newPause(2, 500, 1), newPause(3, 9000, 1)}
-	require.Equal(t, 500*time.Millisecond, measureStartSpread(pauses, attempts, 3))
-	require.Equal(t, 30*time.Millisecond, measureStartSpread(pauses, attempts, 2))
+	require.Equal(t, 500*time.Millisecond, measureStartSpread(pauses, attempts, 3, 1))
+	require.Equal(t, 30*time.Millisecond, measureStartSpread(pauses, attempts, 3, 0.6))
+	require.Equal(t, 30*time.Millisecond, measureStartSpread(pauses, attempts, 2, 1))
 
 	// After a failover, the attempts that were open at the first pause still count as one barrier.
 	for _, current := range attempts {
 		current.BarrierUnixNs = 0
 	}
 	attempts[3].StartUnixNs = getTime(8000).UnixNano()
-	require.Equal(t, 500*time.Millisecond, measureStartSpread(pauses, attempts, 2))
+	require.Equal(t, 500*time.Millisecond, measureStartSpread(pauses, attempts, 2, 1))
 	attempts[2].StartUnixNs = getTime(100).UnixNano()
-	require.Equal(t, 30*time.Millisecond, measureStartSpread(pauses, attempts, 2))
+	require.Equal(t, 30*time.Millisecond, measureStartSpread(pauses, attempts, 2, 1))
 }
 
 func TestPauseAfterHealCountsFromTheLastOutageInThePause(t *testing.T) {

@@ -47,6 +47,7 @@ type Report struct {
 	PauseSentBytes           stats.Distribution       `json:"pause_sent_bytes"`
 	RoundTrip                stats.Distribution       `json:"host_round_trip_ms"`
 	PauseStartSpread         float64                  `json:"pause_start_spread_ms"`
+	PauseStartSpreadP995     float64                  `json:"pause_start_spread_p995_ms"`
 	LongestPauseAfterHeal    float64                  `json:"paused_after_heal_max_ms"`
 	IOPSBefore               float64                  `json:"iops_before"`
 	// IOPSRecovery is nil if no guest resumed or the IOPS did not recover.

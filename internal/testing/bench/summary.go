@@ -129,7 +129,7 @@ func (report *Report) writeTotals(table io.Writer) {
 			counts.PerMinute, counts.PeakOpen, counts.PeakPaused, report.RoundTrip.P50)
 		fmt.Fprintf(table, "\t%s sent, at most %.2f times a VM's memory in one attempt\n", humanize.IBytes(counts.BytesSent), counts.MaxSentRatio)
 		if report.PauseStartSpread > 0 {
-			fmt.Fprintf(table, "\tsynchronized pauses began within %.2f ms\n", report.PauseStartSpread)
+			fmt.Fprintf(table, "\tsynchronized pauses began within %.2f ms, and 99.5%% of them within %.2f ms\n", report.PauseStartSpread, report.PauseStartSpreadP995)
 		}
 		fmt.Fprintf(table, "Guests\tprogress ratio %.2f, %d attempts throttled (up to %.0f%%), %d lost to power-offs\n",
 			report.ProgressRatio, report.Throttling.AttemptCount, 100*report.Throttling.MaxFraction, report.LostGuestCount)
