@@ -139,8 +139,8 @@ func (d *domain) readNumber(command string) int {
 }
 
 // startFio fills every queue. Each pass writes 4 regions of regionMiB with its own pattern, and reads them back.
-func (d *domain) startFio(regionMiB int, flags ...string) {
-	jobs := strings.Join(flags, " ")
+func (d *domain) startFio(regionMiB int) {
+	var jobs string
 	for index := range 4 {
 		jobs += fmt.Sprintf(" --name=job%d --filename=/dev/vd%c --cpus_allowed=%d --offset=%dm", index, 'b'+index/2, index%2, 1+index%2*regionMiB)
 	}
@@ -152,7 +152,7 @@ func (d *domain) startFio(regionMiB int, flags ...string) {
 }
 
 func (d *domain) countInflight() int {
-	return d.readNumber(`awk '{ sum += $1 + $2 } END { print sum }' /sys/block/vd[bc]/inflight`)
+	return d.readNumber(`awk '{ sum += $1 + $2 } END { print sum }' /sys/block/vd*/inflight`)
 }
 
 // waitForPass returns once fio has finished its current pass, which a lost request would prevent.

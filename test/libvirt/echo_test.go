@@ -3,6 +3,8 @@
 package libvirt
 
 import (
+	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/platform/clock"
 )
 
 const (
@@ -48,6 +52,17 @@ func (d *domain) dialGuest(port uint16) (conn net.Conn) {
 		}) == nil
 	})
 	return conn
+}
+
+// callGuest returns the JSON reply to a command of the guest's program benchguest.
+func (d *domain) callGuest(command string) string {
+	conn := d.dialGuest(controlPort)
+	defer conn.Close()
+	fmt.Fprintln(conn, command)
+	reply, err := io.ReadAll(conn)
+	require.NoError(d.T, err)
+	require.Regexp(d.T, `^\{`, string(reply))
+	return string(reply)
 }
 
 // startSampler repeats measure until the sampler's stop, which closes conn.
@@ -92,12 +107,7 @@ func (d *domain) startHeartbeat() *sampler {
 		conn, err = net.ListenUDP("udp4", nil)
 		return err
 	}))
-	control := d.dialGuest(controlPort)
-	defer control.Close()
-	fmt.Fprintln(control, "start-heartbeat", conn.LocalAddr().(*net.UDPAddr).Port, sampleInterval.Nanoseconds())
-	reply, err := io.ReadAll(control)
-	require.NoError(d.T, err)
-	require.Contains(d.T, string(reply), "{}")
+	d.callGuest(fmt.Sprint("start-heartbeat ", conn.LocalAddr().(*net.UDPAddr).Port, " ", sampleInterval.Nanoseconds()))
 	previousTime, datagram := time.Now(), make([]byte, 8)
 	return d.startSampler(conn, func() (time.Duration, error) {
 		_, err := conn.Read(datagram)
@@ -105,4 +115,50 @@ func (d *domain) startHeartbeat() *sampler {
 		previousTime = previousTime.Add(gap)
 		return gap, err
 	})
+}
+
+// startDatagramClient sends numbered datagrams to the echo server. finish returns the times at which the unanswered ones were sent.
+func (d *domain) startDatagramClient() (finish func() (sentCount int, lostTimes []time.Time)) {
+	var conn net.Conn
+	require.NoError(d.T, guestNetwork.RunInClient(func() (err error) {
+		conn, err = net.Dial("udp4", netip.AddrPortFrom(d.address, echoPort).String())
+		return err
+	}))
+	var sendTimes []time.Time
+	var answered sync.Map
+	sendDatagram := func() {
+		_, _ = conn.Write(binary.LittleEndian.AppendUint64(nil, uint64(len(sendTimes)))) // It then counts as lost.
+		sendTimes = append(sendTimes, time.Now())
+	}
+	go func() {
+		for datagram := make([]byte, 8); ; {
+			if _, err := conn.Read(datagram); err != nil {
+				return
+			}
+			answered.Store(int(binary.LittleEndian.Uint64(datagram)), nil)
+		}
+	}()
+	ctx, cancel := context.WithCancel(d.Context)
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for clock.Sleep(ctx, 2*sampleInterval) == nil {
+			sendDatagram()
+		}
+	})
+	return func() (sentCount int, lostTimes []time.Time) {
+		defer conn.Close()
+		cancel()
+		sender.Wait()
+		sendDatagram()
+		d.WaitUntil("the last datagram has returned", func() bool {
+			_, isAnswered := answered.Load(len(sendTimes) - 1)
+			return isAnswered
+		})
+		for index, sendTime := range sendTimes {
+			if _, isAnswered := answered.Load(index); !isAnswered {
+				lostTimes = append(lostTimes, sendTime)
+			}
+		}
+		return len(sendTimes), lostTimes
+	}
 }

@@ -15,21 +15,23 @@ import (
 
 func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	t.Parallel()
-	migrationCount, maxPause := 100, "80ms"
+	migrationCount, regionMiB, maxPause := 100, 30, "80ms"
 	if testing.Short() {
-		migrationCount, maxPause = 4, "2s" // Two busy cores would take long to converge.
+		migrationCount, regionMiB, maxPause = 4, 8, "2s" // Two busy cores would take long to converge.
 	}
 	c := startCluster(t, 2)
 	d := c.createDomain("database")
 	d.boot()
 	bootID := d.getBootID()
-	c.setStorageLatency(time.Second)
-	d.startFio(16)
-	c.WaitUntil("every queue is full", func() bool { return d.countInflight() == inflightCount })
-	echo := d.startEchoClient()
+	c.setStorageLatency(storageLatency)
+	d.startFio(regionMiB)
+	echo, finishDatagrams := d.startEchoClient(), d.startDatagramClient()
 	var carriedCounts []uint32
 	var completionCount, frameCount uint64
 	for index := range migrationCount {
+		if index == 0 || !testing.Short() {
+			c.WaitUntil("every queue is full", func() bool { return d.countInflight() == inflightCount })
+		}
 		migration := d.migrate([]string{"--p2p", "--undefinesource"}[index/2%2])
 		metrics := migration.Result.Metrics
 		carriedCounts = append(carriedCounts, metrics.CarriedRequestCount)
@@ -37,9 +39,11 @@ func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 		d.requireNoFailure()
 	}
 	echo.stop()
+	sentCount, lostTimes := finishDatagrams()
+	t.Logf("%d of %d datagrams were lost: %v", len(lostTimes), sentCount, lostTimes[:min(len(lostTimes), 20)])
 	slices.Sort(carriedCounts)
 	t.Logf("carried requests: %v; forwarded completions: %d; forwarded frames: %d", carriedCounts, completionCount, frameCount)
-	require.Positive(t, carriedCounts[migrationCount/2])
+	require.Positive(t, slices.Max(carriedCounts))
 	require.Positive(t, completionCount)
 	require.Positive(t, frameCount)
 

@@ -34,11 +34,10 @@ func TestGuestGap(t *testing.T) {
 		t.Parallel()
 		c := startCluster(t, 2)
 		d := c.createDomain("database")
-		d.boot()
 		c.setStorageLatency(storageLatency)
-		d.startFio(16, getDepthFlag())
 		d.measureMigrations()
-		d.stopFio()
+		c.setStorageLatency(0)
+		require.Contains(t, d.callGuest("finish-load"), `"io_errors":0,"stale_reads":0,"lost_writes":0,"missing_completions":0`)
 	})
 	t.Run("virtio-blk", func(t *testing.T) {
 		t.Parallel()
@@ -50,16 +49,16 @@ func TestGuestGap(t *testing.T) {
 			arguments += fmt.Sprintf(`<qemu:arg value='-blockdev'/><qemu:arg value='null-co,node-name=null%d,size=67108864,latency-ns=%d'/>`+
 				`<qemu:arg value='-device'/><qemu:arg value='virtio-blk-pci,drive=null%[1]d,num-queues=2,queue-size=256,addr=%[3]x'/>`, index, storageLatency, 16+index)
 		}
-		d.define(d.host, strings.Replace(d.xml, "</qemu:commandline>", arguments+"</qemu:commandline>", 1))
-		d.boot()
-		d.startFio(16, getDepthFlag(), "--do_verify=0") // null-co keeps no data.
+		d.xml = strings.Replace(d.xml, "</qemu:commandline>", arguments+"</qemu:commandline>", 1)
 		d.measureMigrations()
 	})
 }
 
-func getDepthFlag() string { return fmt.Sprint("--iodepth=", *measuredDepth/4) }
-
+// measureMigrations uses the benchmark's disk load, which unlike fio's passes never lets the queues run empty.
 func (d *domain) measureMigrations() {
+	d.define(d.host, removeElements(d.xml, "disk type='file'"))
+	d.boot()
+	d.callGuest(fmt.Sprintf("start-disk-load 2 2 %d 0 0.6 1", *measuredDepth/4))
 	d.WaitUntil("every request is in flight", func() bool { return d.countInflight() == *measuredDepth })
 	echo, heartbeat := d.startEchoClient(), d.startHeartbeat()
 	var gaps, roundTrips []time.Duration
@@ -71,9 +70,6 @@ func (d *domain) measureMigrations() {
 		d.host = d.getOtherHost()
 		time.Sleep(settlingTime)
 		gaps, roundTrips = append(gaps, heartbeat.takeLongest()), append(roundTrips, echo.takeLongest())
-		if last := len(gaps) - 1; roundTrips[last] > gaps[last]+120*time.Millisecond {
-			d.T.Logf("migration %d: a gap of %s, and an echo of %s", last, gaps[last], roundTrips[last])
-		}
 	}
 	echo.stop()
 	heartbeat.stop()

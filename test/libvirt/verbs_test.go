@@ -113,7 +113,7 @@ func (c *testCluster) createIdleDomain(name string, flags ...string) *domain {
 func removeElements(xml string, names ...string) string {
 	for _, name := range names {
 		before, rest, _ := strings.Cut(xml, "<"+name)
-		_, after, _ := strings.Cut(rest, "</"+name+">")
+		_, after, _ := strings.Cut(rest, "</"+strings.Fields(name)[0]+">")
 		xml = before + after
 	}
 	return xml
