@@ -38,7 +38,7 @@ func startCluster(t *testing.T, hostCount int) *testCluster {
 	script := "#!/bin/sh\ncase \"$*\" in\n"
 	for hostIndex := range hostCount {
 		h := startHost(t, directory, index, hostIndex)
-		c.hosts, config.NodeFlags[h.name] = append(c.hosts, h), []string{"--libvirt-uri=" + h.getURI(), "--memory=64GiB"}
+		c.hosts, config.NodeFlags[h.name] = append(c.hosts, h), []string{"--libvirt-uri=qemu+tls://" + h.name + "/system", "--memory=64GiB"}
 		c.observer.listen(h)
 		script += fmt.Sprintf("*--machine-id=%s*) exec %s sh /etc/agent.sh \"$@\" ;;\n", h.name, strings.Join(h.listEntryArguments(), " "))
 	}

@@ -67,16 +67,17 @@ func startHost(t *testing.T, parentDirectory string, clusterIndex, hostIndex int
 	hook, err := os.ReadFile("../../packaging/libvirt/hook")
 	require.NoError(t, err)
 	for path, contents := range map[string]string{
-		"hosts":                          fmt.Sprintf("127.0.0.1 localhost\n%s %s\n", h.address, h.name),
+		"hosts":                          fmt.Sprintf("127.0.0.1 localhost\n%s host-0\n%s host-1\n", getHostAddress(clusterIndex, 0), getHostAddress(clusterIndex, 1)),
 		"libvirt/hooks/qemu.d/drainless": string(hook),
 		"libvirt/qemu-lockd.conf":        "auto_disk_leases = 0\nrequire_lease_for_disks = 0\n",
-		"libvirt/libvirtd.conf": fmt.Sprintf("listen_tls = 0\nlisten_tcp = 1\nauth_tcp = \"none\"\nauth_unix_rw = \"none\"\nauth_unix_ro = \"none\"\nhost_uuid = %q\n"+
+		"libvirt/libvirtd.conf": fmt.Sprintf("listen_tls = 1\nlisten_tcp = 1\nauth_tcp = \"none\"\nauth_unix_rw = \"none\"\nauth_unix_ro = \"none\"\nhost_uuid = %q\n"+
 			"unix_sock_group = \"libvirt\"\nunix_sock_rw_perms = \"0770\"\nlog_outputs = \"3:stderr\"\n", uuid.NewString()),
 		"libvirt/qemu.conf": fmt.Sprintf("lock_manager = \"lockd\"\nmigration_host = %q\nuser = \"libvirt-qemu\"\ngroup = \"libvirt-qemu\"\ndynamic_ownership = 0\n"+
 			"security_driver = \"none\"\nstdio_handler = \"file\"\nnamespaces = []\ncgroup_controllers = []\n", h.address),
 	} {
 		writeFile(t, filepath.Join(h.directory, "etc", path), contents)
 	}
+	h.writeCertificates()
 	// All hosts and runs share the results of libvirt's probes of QEMU.
 	cacheDirectory := getAbsolutePath(t, filepath.Join(*packageRoot, "../cache"))
 	require.NoError(t, os.MkdirAll(cacheDirectory, 0o755))

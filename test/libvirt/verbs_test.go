@@ -53,6 +53,10 @@ func TestVirshCommands(t *testing.T) {
 	d.host.runVirsh("resume", d.name)
 	d.waitForPass()
 
+	t.Log("a replacement of the agent")
+	require.NoError(t, d.host.agent.Replace(t.Context()))
+	d.host.waitUntilReady()
+
 	t.Log("domjobabort")
 	migration := d.host.newCommand(t.Context(), append([]string{"virsh"}, d.listMigrateArguments(d.getOtherHost().getURI(), "--bandwidth=1")...)...)
 	c.WaitForSignal("memory is copied", d.startUntilCopy(migration))
