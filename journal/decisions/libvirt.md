@@ -1,0 +1,63 @@
+# VMs that libvirt owns
+
+## Problem
+
+libvirt starts QEMU, copies the memory and decides when vCPUs run. If its connection is lost during Finish, it resumes the source although the destination runs. The handoff needs a commit point of its own inside that sequence, on the existing `handoff.Machine` and `agent/volume`.
+
+## Roofline
+
+The pause is QEMU's last round, libvirt's calls from Perform to Finish, and the agents' exchange. Only the last is ours, and it needs at least one round trip. One trace, QEMU 11.1 under TCG, 256 MiB, 1,024 requests, a downtime limit of 10 ms, six migrations on 8 cores:
+
+| From | To | ms |
+|---|---|---|
+| Source `STOP` | Migration completed | 15 to 19 |
+| Completed | The destination's lease request | 9 to 15 |
+| The request | Its grant: **our exchange** | 1.0 to 1.8 |
+| `RESUME` | The guest's first heartbeat at an outside client | 41 to 94 |
+
+The last row is the emulator translating the guest's code again. With no disk load at all it is 27 to 42 ms, and the gap's median 59 ms.
+
+## Where the exchange begins
+
+| Option | Result |
+|---|---|
+| The source sends State when its rings stop | Not built. It saves one round trip, but a ring stop is also a suspend, a save or a reset, and a guest without a driver has none. QEMU resumes a failed source without asking libvirt, so the back end would also have to block at SET_INFLIGHT_FD, as the prototype did. |
+| New messages, with an Acquire from the destination | Not built. It would be a second protocol to model. The prototype's took 0.45 ms. |
+| **The source long-polls the destination's lease request** | Chosen. The poll is a one-byte chunk and its acknowledgement, and State, Loaded and Commit follow unchanged. It takes two round trips, the 1.0 to 1.8 ms above. |
+
+libvirt asks for the destination's lease only after the source's QEMU has reported completion, and such a QEMU never resumes by itself. So the lease is the only guard, and until then a source's disks simply start again. `gate.Gate` has the rule. `model/libvirt.pml` verifies it in 2,139 states, and fails without each of five clauses. The simulation runs the same gate: 100 seeds, 4,120 handoffs, 965 lost connections, no violation, and P4 fails in the first seeds if the source ignores its lease. `-libvirt-seeds` runs more.
+
+`handoff` got two changes. `ErrMayHaveRun` answers Unknown when QEMU dies between the grant and its first step; Running would have discarded the source. And the exchange's deadline is at least 2 s, since libvirt's rollback takes longer than 80 ms and `virsh migrate` has no retry.
+
+## Other choices
+
+- **Starts and moves** are the controller's ordinary ones. The hook repeats one idempotent request until it has a copy, so a failover needs no state.
+- **Saved images.** A stop outside an attempt drains. The agent puts a random id into the domain's metadata after each start of the vCPUs, and the controller stores it with the grant counter when the copy ends as saved. A grant number alone would accept a memory snapshot of the same boot. The price is a few milliseconds after a boot in which a save gets no valid id.
+- **Domains are counted from libvirt's pid files,** not through its API, so a dead libvirtd or a missing `--libvirt-uri` hides none. On a developer's machine with a running domain, a local cluster's drains therefore never finish.
+- **The reason of an end** comes from the hook `release`, which needs libvirt 10.5. Events would have needed a subscription that survives libvirtd's restarts.
+- **Frames** use the existing mirrors, without the pinned bridge entry, since the source's tap ends 13 ms after the resume. 100 migrations lost 0 of 31,913 datagrams, and forwarded 4,298 frames.
+
+## What failed
+
+- Paused domains migrated at first. libvirt ends such a source without a lease request, so a dead destination agent would have lost the guest. They are now refused, and a failed attempt aborts libvirt's job. `--suspend` cannot be seen beforehand and stays a limit. A fix needs an incoming copy that survives its stream.
+- A refusal between the hook `prepare` and QEMU's start left QEMU retrying its socket forever, and `virsh migrate` with it. The lease server now fails the process's registration.
+- libvirt gives its taps the qdisc `noqueue`, so the mirrors' hook was missing and no frame was forwarded.
+- Every libvirt call of the tests took 1.8 s. It probed QEMU again each time, because only its probe could open `/dev/kvm`.
+- The first measurements used fio, whose passes restart: 16 of 100 migrations carried nothing, and its start-up under TCG took 6 of about 80 echoes past 200 ms.
+
+## Options for the gap
+
+Fifteen migrations each under fio, as median and maximum in ms:
+
+| Variant | Gap | Longest echo |
+|---|---|---|
+| 1,024 requests, limit 10 ms | 96, 172 | 158, 224 |
+| With a translation cache of 128 MiB | 85, 126 | 130, 173 |
+| Also a limit of 2 ms | 81, 101 | 135, 161 |
+| The cache, and 256 requests | 78, 95 | 137, 241 |
+
+The agents ran at normal priority: this machine refuses to raise `RLIMIT_RTPRIO` and `RLIMIT_NICE` for the unprivileged user.
+
+## Next
+
+KVM, the package's units under systemd, AppArmor and vhost-net are untested. A rollback after the destination's QEMU has announced the guest's address is corrected only by the guest's next frame. `--moved-externally` cannot be changed after the creation.
