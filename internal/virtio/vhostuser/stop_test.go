@@ -18,8 +18,8 @@ func TestDrainedStopLeavesNothingPending(t *testing.T) {
 		stopErrors <- err
 	}()
 	select {
-	case <-stopErrors:
-		require.Fail(t, "the stop has not waited for the write")
+	case err := <-stopErrors:
+		require.FailNow(t, "the stop has not waited for the write", "its error is %v", err)
 	case <-time.After(20 * time.Millisecond):
 	}
 	storage.Release()
