@@ -18,7 +18,16 @@ All times are single runs on 32 cores with a load average of 20 to 160, so they 
 
 An idle agent takes 15% of an emulated host's only CPU, and more CPUs crash the emulator.
 
+At a load average of 30 to 100, with a guest of 256 MiB so that multifd carries its memory:
+
+| Form | Result |
+|---|---|
+| Short, on 11.1 | Passed in 279 s. With 128 MiB it had passed in 142 s. No launch timed out. |
+| Full, the three versions in parallel | Passed in 9 minutes. All 30 migrations completed at their first attempt, and 29 carried requests. The pauses were 214 to 830 ms. |
+| Full, in a fresh checkout | Failed at once, and its log was lost. The probable cause, reproduced with an empty module cache: the test builds the daemons inside its network namespace, and that build needs modules that `make build` does not download. It now builds outside first. |
+
+The test had no failure that needed a comparison with plain QEMU.
+
 ## Decision
 
-`make test-kvm` exists, and CI does not run it: its duration depends on the machine's load, and the agent's timeouts are real time.
-It has not been timed on an idle machine.
+CI runs the short form. The earlier times were the machine's load: the agent's timeouts are real time, and an emulated host needs a whole core.

@@ -20,6 +20,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/testing/cluster"
+	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/fault"
 	"drainless/internal/testing/testnetwork"
 )
@@ -45,6 +46,7 @@ func createIsolatedNetwork(t *testing.T) *testnetwork.Network {
 		t.Skip("the test needs root")
 	}
 	t.Parallel()
+	clustertest.Build(t) // It downloads the modules that the new process, without a network, needs for its own build.
 	arguments := []string{"-test.v", "-test.run=^" + strings.ReplaceAll(t.Name(), "/", "$/^") + "$", fmt.Sprint("-test.short=", testing.Short())}
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
