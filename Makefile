@@ -4,7 +4,7 @@ BUF ?= $(GO) run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 export CGO_ENABLED = 0
 
-.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-race test-qemu test-libvirt test-kvm test-systemd simulate lint model generate clean
+.PHONY: build real-guest bench-database bench-fleet bench-sweep package demo test test-race test-qemu test-libvirt test-kvm test-systemd simulate lint typecheck model generate clean
 
 build:
 	$(GO) build -trimpath $(BUILD_FLAGS) -o bin/ ./cmd/...
@@ -76,6 +76,10 @@ lint:
 	$(GO) vet ./...
 	$(GOLANGCI_LINT) run ./...
 	$(GOLANGCI_LINT) run --build-tags testhooks,qemu,libvirt,systemd ./...
+
+# The Python tools. Needs mypy.
+typecheck:
+	mypy --strict --scripts-are-modules --cache-dir bin/mypy tools/audit/run $(filter-out tools/audit/test_%,$(wildcard tools/*.py tools/audit/*.py))
 
 # Needs spin and a C compiler.
 model:

@@ -21,7 +21,7 @@ def run_reconcile(*flags: str) -> dict[str, str]:
     connection_flags = [f"{name}={value}" for name, value in zip(sys.argv, sys.argv[1:]) if name in ("--controllers", "--pki-directory")]
     command = [PROGRAM, "cluster", "reconcile", "--output", "json", "--timeout", "3s", *connection_flags, *flags]
     result = subprocess.run(command, capture_output=True, check=False)
-    return json.loads(result.stdout or "{}")
+    return dict(json.loads(result.stdout or "{}"))
 
 
 def confirm_while_running(process_id: int) -> None:
