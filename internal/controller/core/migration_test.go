@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
 	"drainless/internal/handoff"
 )
 
@@ -315,4 +317,15 @@ func TestStopBehindAnUnresolvableAttemptNamesItsRemedy(t *testing.T) {
 	require.Contains(t, c.WaitForMigrationState(coretest.MigrationUnresolvable).Remedy, "vm stop vm --force")
 	require.Equal(t, coretest.StateStopped, coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Force: true, Wait: true}).State)
 	c.WaitForAgreement()
+}
+
+func TestPeakOfOpenAttemptsSurvivesAFailover(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVMs(3, "host-0")
+	drainID := c.DrainHosts(3, "host-0")
+	c.WaitUntil("the attempts are written", func() bool {
+		return len(slices.DeleteFunc(c.DecodeRecords(), func(value record.Record) bool { _, isAttempt := value.(*record.Attempt); return !isAttempt })) == 3
+	})
+	c.RestartController(0)
+	require.EqualValues(t, 3, c.WaitForDrain(drainID).PeakOpenCount)
 }

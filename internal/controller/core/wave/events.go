@@ -101,5 +101,6 @@ func (s *Scheduler) OnAttemptOpened(a *Attempt, source, destination *Host) {
 	if a.wave = s.getWave(a.DrainId); a.wave != nil {
 		a.wave.attempts.Set(a.Sequence, a)
 		s.setSlot(a, slotPreparing)
+		a.wave.PeakOpenCount = max(a.wave.PeakOpenCount, uint32(a.wave.getOpenCount()))
 	}
 }

@@ -220,7 +220,6 @@ func (s *Scheduler) startWaveAttempt(v *VM, source *Host, w *Wave) {
 	}
 	source.updateSource(func() { source.startedCount++ })
 	v.StartAttempt(destination, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
-	w.PeakOpenCount = max(w.PeakOpenCount, uint32(w.getOpenCount()))
 }
 
 // CheckVMOptions returns why the VM's VMM cannot migrate it with options, or nil.

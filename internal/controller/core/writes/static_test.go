@@ -55,7 +55,7 @@ var unsavedFunctions = map[string]string{
 	"machine.getControllerNode": takesAddress,
 	"core.UpdateVM":             takesAddress,
 	"segments.HandleHeartbeat":  isReportedAgain,
-	"wave.startWaveAttempt":     isReportedAgain,
+	"wave.OnAttemptOpened":      isReportedAgain,
 	"core.advanceAttempt":       isReportedAgain,
 	"core.advanceSource":        isReportedAgain,
 	"core.ReleaseBarrier":       isReportedAgain,
