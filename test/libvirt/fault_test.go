@@ -28,6 +28,8 @@ const (
 	phaseCopy fault.Phase = "copy"
 	// faultDuration exceeds the deadline of the agents' exchange.
 	faultDuration = 3 * time.Second
+	// noticeDelay is how long an attempt waits in its phase for other processes to react to a fault.
+	noticeDelay = 500 * time.Millisecond
 )
 
 var phases = []fault.Phase{fault.PhasePrepare, fault.PhasePrecopy, phaseCopy, fault.PhasePaused, fault.PhaseCommit, fault.PhaseReplay}
@@ -180,7 +182,7 @@ func (d *domain) injectFault(f faultCase, h *host, client *exec.Cmd, proxy *tcpp
 			connection.Close()
 		}
 		// The source's libvirt now resumes its domain, whatever the destination does.
-		time.Sleep(500 * time.Millisecond)
+		time.Sleep(noticeDelay)
 		return func() {}
 	case "host":
 		assert.NoError(d.T, exec.Command("ip", "link", "set", h.managementPort, "nomaster").Run())
@@ -207,7 +209,9 @@ func (d *domain) injectFault(f faultCase, h *host, client *exec.Cmd, proxy *tcpp
 		}
 	}
 	if f.action == "kill" {
-		kill()
+		if kill(); f.side == "destination" && f.phase == fault.PhasePaused {
+			time.Sleep(noticeDelay) // A Commit before the agent has noticed the kill is the case of the next phase.
+		}
 		return restart
 	}
 	_ = syscall.Kill(pid, syscall.SIGSTOP)

@@ -28,7 +28,8 @@ func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	echo, finishDatagrams := d.startEchoClient(), d.startDatagramClient()
 	var carriedCounts []uint32
 	var completionCount, frameCount uint64
-	for index := range migrationCount {
+	// A pause can fall between two passes of fio, or between two frames.
+	for index := 0; index < migrationCount || min(completionCount, frameCount) == 0 && index < 20; index++ {
 		c.WaitUntil("enough requests are in flight", func() bool { return d.countInflight() >= minInflightCount })
 		migration := d.migrate([]string{"--p2p", "--undefinesource"}[index/2%2])
 		metrics := migration.Result.Metrics
@@ -48,7 +49,7 @@ func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	hostsPath := filepath.Join(t.TempDir(), "hosts")
 	writeFile(t, hostsPath, "host-0\nhost-1\n")
 	c.RunCommand("wave", "start", "--hosts="+hostsPath, "--no-reboot", "--hook=/bin/true", "--health-period=1s", "--max-pause="+maxPause)
-	waveMigrations := c.listMigrations(d.name)[migrationCount:]
+	waveMigrations := c.listMigrations(d.name)[len(carriedCounts):]
 	require.True(t, slices.ContainsFunc(waveMigrations, func(m *apiv1.Migration) bool { return m.State == apiv1.MigrationState_MIGRATION_STATE_COMPLETED }))
 	d.findHost()
 	require.Empty(t, d.getOtherHost().runVirsh("list", "--all", "--name"))

@@ -136,14 +136,16 @@ func TestADomainRunsOnOneHost(t *testing.T) {
 	group.Wait()
 	require.NotEqual(t, errs[0] == nil, errs[1] == nil, outputs)
 	d.findHost()
-	require.Contains(t, strings.Join(outputs, ""), "runs on "+d.host.name)
+	require.Regexp(t, "(runs|is already starting) on "+d.host.name, strings.Join(outputs, ""))
 
 	t.Log("a saved image is outdated by a boot on another host")
 	first, second := d.host, d.getOtherHost()
 	d.waitForImageID("")
 	first.runVirsh("managedsave", d.name)
+	d.waitForState(stateStopped)
 	second.runVirsh("start", d.name)
 	second.runVirsh("destroy", d.name)
+	d.waitForState(stateStopped)
 	first.requireVirshError("have been used since this image was saved", "start", d.name)
 	first.runVirsh("managedsave-remove", d.name)
 
