@@ -27,7 +27,7 @@ A copy has one grant number for all its disks. A disk with a number of its own w
 So an added disk takes the copy's number, which works if the disk has not had it. That holds for every new disk. Otherwise the VM's counter is raised, and one migration suffices.
 Requesting that migration automatically is the next step.
 
-The first bridge was empty at boot, got no address window from SeaBIOS, and Linux failed with "can't assign; no space". `mem-reserve` and `io-reserve` fixed it.
+The first bridge was empty at boot, got no address window from SeaBIOS, and Linux failed with "can't assign; no space". `mem-reserve` and `io-reserve` fixed it. OVMF ignores them without SHPC, so a UEFI VM has a `pci-testdev` on the bridge.
 The disks of `vm create` stay on the root bus, so that no existing guest's addresses change. They can therefore leave only a stopped VM.
 Giving the data disks of a new VM a `bridge_slot` would end that limit; measure the pause first.
 

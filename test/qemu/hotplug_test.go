@@ -3,11 +3,18 @@
 package qemu
 
 import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/fault"
 )
 
@@ -80,4 +87,63 @@ func TestPendingDetachmentKeepsNoHostFromBeingDrained(t *testing.T) {
 	v.runCommand("vm", "start", v.name)
 	require.Len(t, v.getVM().Spec.Disks, 1)
 	v.runCommand("disk", "delete", "data")
+}
+
+// A UEFI VM also has the disk of its variables, which follows all others.
+func TestDiskChangesSurviveCrashesAndARestore(t *testing.T) {
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		c.skipOlderVersionIfShort()
+		v, controller := c.createUEFIVM(), c.GetNode("controller-0")
+		backupPath := filepath.Join(t.TempDir(), "backup")
+		// changeDuringCrash kills node while the host waits for the store or the guest, and returns once the change has ended.
+		changeDuringCrash := func(node *cluster.Node, verb, diskName string, diskCount int) {
+			v.setStorageLatency(fault.StorageLatency{Latency: 300 * time.Millisecond})
+			ended := make(chan struct{})
+			go func() {
+				defer close(ended)
+				_, _ = v.tryCommand("vm", verb, v.name, diskName) // It may fail with the crash.
+			}()
+			waitUntil(t, "the change has begun", func() bool {
+				disks := v.getVM().Spec.Disks
+				return len(disks) == diskCount || slices.ContainsFunc(disks, isChanging)
+			})
+			node.Kill()
+			v.setStorageLatency(fault.StorageLatency{})
+			require.NoError(t, node.Start(v.getContext()))
+			<-ended
+			waitUntil(t, "the change has ended", func() bool { return !slices.ContainsFunc(v.getVM().Spec.Disks, isChanging) })
+			require.Len(t, v.getVM().Spec.Disks, diskCount, v.getVM().Reason)
+			v.waitForDiskCount(diskCount)
+		}
+		for _, name := range []string{"first", "second", "third"} {
+			v.runCommand("disk", "create", name, "--size=16MiB")
+		}
+		changeDuringCrash(v.GetNode("host-0"), "attach", "first", 3)
+		changeDuringCrash(controller, "attach", "second", 4)
+		v.runCommand("controller", "backup", backupPath)
+		changeDuringCrash(v.GetNode("host-0"), "detach", "first", 3)
+		changeDuringCrash(controller, "detach", "second", 2)
+		v.runCommand("vm", "attach", v.name, "third")
+		v.waitForDiskCount(3)
+		v.run("echo written | dd of=/dev/vdc conv=fsync")
+
+		require.NoError(t, controller.WipeData())
+		wrapperPath := filepath.Join(t.TempDir(), "controller")
+		install := exec.Command("install", "/dev/stdin", wrapperPath)
+		install.Stdin = strings.NewReader(fmt.Sprintf("#!/bin/sh\nexec %q \"$@\" --restore-from=%q\n", v.binary, backupPath))
+		require.NoError(t, install.Run())
+		require.NoError(t, controller.Restart(v.getContext(), cluster.Program{Binary: wrapperPath}))
+		require.NoError(t, v.WaitUntilReady(v.getContext()))
+		waitUntil(t, "the record has the VM's disks", func() bool {
+			disks := v.getVM().Spec.Disks
+			return len(disks) == 3 && disks[2].Name == "third"
+		})
+		v.migrate()
+		require.Equal(t, "written", v.run("echo 3 >/proc/sys/vm/drop_caches; head -c 7 /dev/vdc"))
+		v.runCommand("disk", "delete", "first")
+	})
+}
+
+func isChanging(disk *apiv1.DiskSpec) bool {
+	return disk.PlugState != apiv1.PlugState_PLUG_STATE_UNSPECIFIED
 }

@@ -24,6 +24,7 @@ import (
 var (
 	stallGuestCount = flag.Int("stall-guests", 0, "guests in TestMeasureAgentStalls, which is skipped without any")
 	stallIOPS       = flag.Int("stall-iops", 500, "requests a second of each of those guests")
+	stallDiskSize   = flag.String("stall-disk-size", "64MiB", "size of the data disk of each of those guests, below 5TiB")
 )
 
 func TestLinuxNoticesNoReplacement(t *testing.T) {
@@ -63,14 +64,19 @@ func TestMeasureAgentStalls(t *testing.T) {
 		for index := range guests {
 			name := fmt.Sprint("guest-", index)
 			c.runCommand("disk", "import", name+"-root", filepath.Join(*guestDirectory, "root.img"))
-			guests[index] = c.createVM(name, 1, append(getLinuxFlags("")[1:], "--attach="+name+"-root", "--disk-size=64MiB")...)
+			guests[index] = c.createVM(name, 1, append(getLinuxFlags("")[1:], "--attach="+name+"-root", "--disk-size="+*stallDiskSize)...)
 		}
 		for _, v := range guests {
 			v.waitForBootCount(1)
 		}
 		host, restartDelay := c.GetNode("host-0"), readRestartDelay(t)
-		for range 3 {
+		for round := range 3 {
 			measureStall(t, "nothing", guests, func() {})
+			measureStall(t, "resize", guests, func() {
+				startTime := time.Now()
+				c.runCommand("disk", "resize", guests[round%len(guests)].name+"-1", fmt.Sprintf("--size=%dTiB", 5+round))
+				t.Log("disk resize took", time.Since(startTime))
+			})
 			measureStall(t, "replacement", guests, func() { require.NoError(t, host.Replace(c.getContext())) })
 			measureStall(t, "SIGKILL", guests, func() {
 				host.Kill()
@@ -108,7 +114,7 @@ func measureStall(t *testing.T, name string, guests []*testVM, action func()) {
 		group.Wait()
 		return outputs
 	}
-	runInAll(`before=$(cat /sys/block/vdb/stat); fio --output-format=terse --thread --name=load --filename=/dev/vdb --ioengine=libaio --direct=1 ` +
+	runInAll(`before=$(cat /sys/block/vdb/stat); fio --output-format=terse --thread --name=load --size=64m --filename=/dev/vdb --ioengine=libaio --direct=1 ` +
 		`--rw=randrw --bs=4k --iodepth=32 --rate_iops=` + strconv.Itoa(*stallIOPS/2) + ` --time_based --runtime=4 --ramp_time=3 --disk_util=0 --clocksource=clock_gettime ` +
 		`>/tmp/stall 2>&1 & until [ $(awk '{ print $5 }' /sys/block/vdb/stat) -gt $(echo $before | awk '{ print $5 }') ]; do sleep 0.2; done`)
 	// No other command may run in a guest while any fio measures.

@@ -67,7 +67,7 @@ func buildArguments(plan launchPlan) []string {
 		"-chardev", fmt.Sprintf("pipe,id=%s,path=%s", consoleID, escapeOptionValue(filepath.Join(config.Directory, serialFilePrefix))),
 		"-serial", "chardev:"+consoleID,
 	)
-	arguments = append(arguments, buildBridgeArguments(plan.machine)...)
+	arguments = append(arguments, buildBridgeArguments(plan)...)
 	reconnectName, reconnectValue := getReconnectOption(plan.version)
 	for index, disk := range config.Spec.Disks {
 		id := getDiskID(config.Spec, index)

@@ -25,12 +25,17 @@ func getDiskID(spec *apiv1.VmSpec, index int) string {
 	return fmt.Sprint(diskIDPrefix, spec.GetDiskSlot(index))
 }
 
-// buildBridgeArguments precede those of the disks. Without the reserves, the firmware gives an empty bridge no address space.
-func buildBridgeArguments(machine *apiv1.QemuMachine) []string {
-	if !machine.HasDiskBridge {
+// buildBridgeArguments precede those of the disks. The firmware gives an empty bridge no address space.
+// SeaBIOS honours the reserves. OVMF does not, and gets a device without any function instead.
+func buildBridgeArguments(plan launchPlan) []string {
+	if !plan.machine.HasDiskBridge {
 		return nil
 	}
-	return []string{"-device", fmt.Sprintf("pci-bridge,id=%s,chassis_nr=1,shpc=off,io-reserve=4K,mem-reserve=4M,addr=%#x", diskBridgeID, diskBridgeSlot)}
+	arguments := []string{"-device", fmt.Sprintf("pci-bridge,id=%s,chassis_nr=1,shpc=off,io-reserve=4K,mem-reserve=4M,addr=%#x", diskBridgeID, diskBridgeSlot)}
+	if plan.Spec.GetQemu().HasUEFI() {
+		arguments = append(arguments, "-device", fmt.Sprintf("pci-testdev,bus=%s,addr=0", diskBridgeID))
+	}
+	return arguments
 }
 
 func formatDiskAddress(disk *apiv1.DiskSpec) string {
