@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,7 +24,7 @@ func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	d := c.createDomain("database")
 	d.boot()
 	bootID := d.getBootID()
-	c.setStorageLatency(storageLatency)
+	c.setStorageLatency(time.Second) // An emulated guest needs that long to fill its queues.
 	d.startFio(regionMiB)
 	echo, finishDatagrams := d.startEchoClient(), d.startDatagramClient()
 	var carriedCounts []uint32
@@ -46,6 +47,7 @@ func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	require.Positive(t, completionCount)
 	require.Positive(t, frameCount)
 
+	c.setStorageLatency(storageLatency)
 	hostsPath := filepath.Join(t.TempDir(), "hosts")
 	writeFile(t, hostsPath, "host-0\nhost-1\n")
 	c.RunCommand("wave", "start", "--hosts="+hostsPath, "--no-reboot", "--hook=/bin/true", "--health-period=1s", "--max-pause="+maxPause)
