@@ -156,3 +156,44 @@ their CPU time, the others for 3 to 8%. All four together, alternating with d3c8
 A write now costs a replica about 15 µs against the roofline's 8. Fixed at three processors it costs 12, for 221,000 writes; the governor
 gives a node four or five. Still open: `crypto/tls` copies each byte once more in each direction, AES-GCM in Go does not use VAES, and a
 commit on tmpfs could be built in the file's mapping, which would help no real disk. Nothing here changes the cost of sparse requests.
+
+## Light load, and the limit of peak throughput
+
+Runs are on 8 idle vCPUs of an Intel Xeon VM whose other 24 were busy, so one build varies by 10%. "Light" is a quarter of `storm-mixed.yaml`'s load, as a control run
+on 34 hosts and 3 store nodes: 15,400 requests a second. CPU is µs per request, as guest / host / store.
+
+At light load a request caused 5.6 packets, 16 calls of `read` and `write` in the daemons, and 6.3 voluntary context switches there. No function has 8% of the profile, since every
+wake-up starts with cold caches. The protocol needs 5.0 packets, fewer in a burst. At about 15 µs to send one and 15 to receive it, with the guest's three wake-ups and the
+commits, the roofline is about 250 µs.
+
+| Change | Load | Before | After | Runs |
+|---|---|---|---|---|
+| A request's goroutine submits its reads and takes the ready completions | store-read | 284,000 IOPS, store 13.6 | 309,000, 13.0 | 1 |
+| Compaction reads only live pages (with the next row's change) | store-write | 102,000 IOPS, store 51 | 139,000, 36 | 1 |
+| Idle maintenance runs every 5 ms, not after each commit (with the first row's) | Light | 55 / 121 / 194, 54 / 121 / 183 | 50 / 118 / 179 | 1 |
+| The store has the governor too | Light | 50 / 118 / 179 | 44 / 118 / 148 | 1 |
+| The host's tick sorts nothing | Light | 1.5% of a host in the profile | | |
+| One idle watermark a second (measured as a fixed delay of 1 s) | Light | 84,400 packets a second; 58 / 129 / 160 | 72,500; 57 / 122 / 152 | 1 |
+| **All** | Light | 55 / 122 / 190; 6.3 switches | 57 / 122 / 152; 4.2 switches | 1, of 10 s |
+
+So the light load costs 331 µs instead of 367: the store gained a fifth, and the host nothing that exceeds the noise.
+
+- **A fixed watermark delay of 1 s** failed 11 scripts of `storetest`, which expect an idle disk to settle in 100 ms. So does an operator. A burst of four keeps that, and only a disk that is often idle waits up to 1 s. Its
+  unsettled writes, which a recovery rewrites, are then those of up to a second.
+- **The governor** would give a replay one processor for up to 100 ms, so 48 requests in one read of a socket raise the count at once. It starts after the log has been opened, which uses every processor.
+- **On the shared disk**, all changes together took writes from 37,200 to 41,400 IOPS, and reads from 116,000 to 109,000 with 37 µs instead of 30 in the store. One run each.
+
+| Not built | Reason |
+|---|---|
+| The third replica gets a write late, with the link's next packet | It saves a fifth of the light load by arithmetic, but an acknowledged write would have two copies for up to 64 ms, and a handoff would drop the third. |
+| A batch delay at light load | A storm's link carries 90 messages a second, so nothing would share a packet. |
+| A device leaves kicks unanswered while 8 requests are pending | About 15% by arithmetic, all in bursts, for up to 1 ms more latency. A saturated machine batches by itself. |
+| A store's reader writes its replies | At most 7% by the profile, and it puts 92% of a read's work on one goroutine per connection. |
+| A write's checksums are computed once | Under 1% of the total. The first pass also loads the data for the copy that follows. |
+| No `read` that returns EAGAIN | 3%. Go's poller clears its readiness before each read, so the call cannot be skipped. |
+
+**400,000 writes and 900,000 reads a second are out of this design's reach on 32 vCPUs.** They allow 80 and 35 µs with every vCPU busy, and a closed loop of 1,024 requests keeps about 20 busy.
+There (AMD EPYC) a write cost 86 µs and a read 39, at 215,000 and 528,000 a second; without either governor, 107 and 46, at 185,000 and 415,000. On 8 vCPUs they cost 53 and 23, so the rest is
+memory that moves between caches. Of those 53, AES-GCM is 9, the sockets' copies about 9, tmpfs about 8, and checksums 3. Kernel TLS has VAES and saves two copies, and is the largest step left.
+
+A first run on a new VM measures its hypervisor: commits that touched new memory gave 81,000 writes a second. Write the memory once beforehand.

@@ -50,3 +50,14 @@ The engine has no size, so growth needs nothing. [Snapshots](snapshots.md) give 
 A cold read takes two reads of the device. An overwrite reads one index page later. Checkpoints are up to a third of a large node's log.
 On a full node of 64 files, compaction moved twice as much as before, because it now keeps 2% of the capacity free for the time of a scan.
 A chunk whose pages were lost leaves the live counts of its files too high until a restart.
+
+## On real nodes
+
+`TestLargeNodes` gives the store daemon the benchmark's `largeLog` through `Hooks.WrapFileSystem`, in disks that a real controller has created. Real index pages would take
+120 GiB per node at 20 TiB. The figures are in docs/development/store-performance.md. What the runs taught:
+
+- A stand-in tracks its writes to a 4 TiB disk in ranges so large that its read-back takes hours. The test checks that guest's history without one.
+- A deletion of 4 TiB frees about 25 GiB a second on idle cores and tmpfs. On a shared disk at a load average of 80, it had not ended after 12 minutes. A scan for compaction ran beside it, and took more CPU time than the deletion.
+- The release, 60% full and under closed-loop overwrites, takes every free file, then refuses repair and stays degraded for as long as the load lasts. An upgrade that waits for health
+  before each store node therefore never starts. With the store nodes first, the cluster became healthy, and the files fell to 83%.
+- Not shown: compaction at 20 TiB. The log starts at 1.3 times its data, and would need hours of overwrites. `TestNodesThatAre60PercentFull` shows it at 8.8 GiB.
