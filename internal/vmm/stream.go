@@ -19,6 +19,8 @@ type ChunkSink func(parts ...[]byte) error
 type Channel interface {
 	// SendChunk is a ChunkSink without a buffer.
 	SendChunk(parts ...[]byte) error
+	// IsFast reports whether a chunk of MaxChunkBytes would now delay no other traffic on the link.
+	IsFast() bool
 	// WaitForChunkAck returns once the destination has loaded the channel's chunks so far.
 	WaitForChunkAck() error
 }

@@ -126,6 +126,10 @@ func (c *outgoingChannel) SendChunk(parts ...[]byte) error {
 	})
 }
 
+func (c *outgoingChannel) IsFast() bool {
+	return c.link.limiter == nil && c.endpoint.config.Pacer.GetWindowBytes() >= maxChannelCount*vmm.MaxChunkBytes
+}
+
 func (c *outgoingChannel) WaitForChunkAck() error {
 	if err := c.writeFrame(frameSync, true); err != nil {
 		return err
@@ -222,6 +226,8 @@ type countedChannel struct {
 func (c countedChannel) SendChunk(parts ...[]byte) error {
 	return c.transfer.sendCounted(c.channel.SendChunk, parts)
 }
+
+func (c countedChannel) IsFast() bool { return c.channel.IsFast() }
 
 func (c countedChannel) WaitForChunkAck() error { return attributeToLink(c.channel.WaitForChunkAck()) }
 

@@ -75,6 +75,13 @@ func New(maxWriterCount int) *Pacer {
 	return &Pacer{maxWriterCount: maxWriterCount, windowBytes: minWindowBytes}
 }
 
+// GetWindowBytes returns the bytes that all pre-copies may now have in flight.
+func (p *Pacer) GetWindowBytes() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.windowBytes
+}
+
 // Flow is the pre-copy of one VM.
 type Flow struct {
 	pacer *Pacer

@@ -8,6 +8,7 @@ import (
 
 	"drainless/internal/platform/hugepage"
 	"drainless/internal/virtio/guestmem"
+	"drainless/internal/vmm"
 )
 
 // A chunk is a kind, a count of 16 bits, and that many numbers of 32 bits, all little-endian.
@@ -24,8 +25,10 @@ const (
 	pageBytes   = guestmem.PageBytes
 	headerBytes = 3
 	numberBytes = 4
-	// MaxDataPages keeps a chunk and its headers within 256 KiB, which stay in a CPU's cache.
-	MaxDataPages     = 63
+	// smallChunkPages keeps a chunk and its headers within 256 KiB, which a link of 1 Gbit/s sends in 2 ms.
+	// A fast channel takes largeChunkPages, and so needs a quarter of the pacer's turns.
+	smallChunkPages  = 63
+	largeChunkPages  = vmm.MaxChunkBytes/pageBytes - 1
 	maxNumberCount   = 16 << 10
 	pagesPerHugePage = hugepage.PageBytes / pageBytes
 	// A window's dirty bits are collected just before its pages are copied, so a write

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -33,10 +34,16 @@ func createMemory(t *testing.T) (memory []byte, descriptor int) {
 type lazyConnection struct {
 	copy   *testCopy
 	chunks [][]byte
+	isFast bool
 }
+
+func (c *lazyConnection) IsFast() bool { return c.isFast }
 
 func (c *lazyConnection) SendChunk(parts ...[]byte) error {
 	c.chunks = append(c.chunks, slices.Concat(parts...))
+	if sizeBytes := len(c.chunks[len(c.chunks)-1]); sizeBytes > vmm.MaxChunkBytes || !c.isFast && sizeBytes > 256<<10 {
+		return fmt.Errorf("chunk has %d bytes with isFast=%t", sizeBytes, c.isFast)
+	}
 	if c.copy.sentBytes.Add(int64(len(c.chunks[len(c.chunks)-1]))); c.copy.onChunk != nil {
 		c.copy.onChunk()
 	}
@@ -75,7 +82,7 @@ func newTestCopy(t *testing.T) *testCopy {
 func (c *testCopy) WaitForChunkAck() ([]byte, error) { return nil, c.lazyConnection.WaitForChunkAck() }
 
 func (c *testCopy) OpenChannels() ([]vmm.Channel, error) {
-	return []vmm.Channel{&lazyConnection{copy: c}, &lazyConnection{copy: c}, &lazyConnection{copy: c}}, nil
+	return []vmm.Channel{&lazyConnection{copy: c}, &lazyConnection{copy: c}, &lazyConnection{copy: c, isFast: true}}, nil
 }
 
 func (c *testCopy) writePages(firstPage, pageCount uint64, value byte) {

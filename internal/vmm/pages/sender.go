@@ -69,7 +69,7 @@ type Sender struct {
 // NewSender returns a Sender of memory, which must stay mapped during each Send.
 func NewSender(link Link, memory []byte, config SenderConfig) *Sender {
 	s := &Sender{link: link, memory: memory, config: config, isAllocated: make([]bool, (len(memory)+hugepage.PageBytes-1)/hugepage.PageBytes)}
-	s.streamWriter, s.hasOpenedChannels = &writer{Sender: s, sink: link.SendChunk}, config.AppendHeader != nil
+	s.streamWriter, s.hasOpenedChannels = &writer{Sender: s, sink: link.SendChunk, chunkPages: smallChunkPages}, config.AppendHeader != nil
 	return s
 }
 
@@ -117,7 +117,7 @@ func (s *Sender) prepareChannels(dirtyBytes uint64) (channelCount int, err error
 		}
 		s.hasOpenedChannels = true
 		for _, channel := range s.channels {
-			s.channelWriters = append(s.channelWriters, &writer{Sender: s, sink: channel.SendChunk})
+			s.channelWriters = append(s.channelWriters, &writer{Sender: s, sink: channel.SendChunk, isFast: channel.IsFast, chunkPages: smallChunkPages})
 		}
 	}
 	if len(s.channels) > 0 && s.isStreamUnacknowledged {
@@ -133,6 +133,9 @@ func (s *Sender) prepareChannels(dirtyBytes uint64) (channelCount int, err error
 type writer struct {
 	*Sender
 	sink vmm.ChunkSink
+	// isFast is nil on the stream. It selects chunkPages for each window.
+	isFast     func() bool
+	chunkPages int
 	// dataPages and zeroRuns have been cleared in the dirty log and not sent.
 	dataPages, zeroRuns        []uint64
 	collectedPages, hugeRuns   []uint64
@@ -156,7 +159,10 @@ func (w *writer) sendWindows(ctx context.Context, dirtyLog *guestmem.DirtyLog, w
 		if err := w.classifyPages(); err != nil {
 			return err
 		}
-		if err := w.sendPending(ctx, MaxDataPages); err != nil {
+		if w.chunkPages = smallChunkPages; w.isFast != nil && w.isFast() {
+			w.chunkPages = largeChunkPages
+		}
+		if err := w.sendPending(ctx, w.chunkPages); err != nil {
 			return err
 		}
 	}
@@ -198,7 +204,7 @@ func (w *writer) classifyPages() error {
 func (w *writer) sendPending(ctx context.Context, minCount int) (err error) {
 	sentCount := 0
 	for err == nil && len(w.dataPages)-sentCount >= minCount {
-		indexes := w.dataPages[sentCount:min(sentCount+MaxDataPages, len(w.dataPages))]
+		indexes := w.dataPages[sentCount:min(sentCount+w.chunkPages, len(w.dataPages))]
 		if err = ctx.Err(); err == nil {
 			if err = w.sendData(indexes); err == nil {
 				sentCount += len(indexes)
