@@ -34,6 +34,10 @@ const (
 	// Only rounds of a forecastDivisor-th of the memory are long enough to forecast that.
 	maxSentFactor   = 2
 	forecastDivisor = 8
+	// Beyond that, and beyond minOverspentBytes, a round must shrink the dirty set to overspentProgressRatio.
+	// The first one that does not starts the pause or throttles.
+	minOverspentBytes      = 512 << 20
+	overspentProgressRatio = 0.6
 	// A throttled guest's disk reads may use at least this share of the link.
 	minReadShare = 0.05
 )
@@ -109,6 +113,8 @@ func (c *convergence) getWaitingRoundInterval(waitedTime time.Duration) time.Dur
 func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 	budgetBytes := uint64(min(c.bytesPerSecond, maxPauseBytesPerSecond) * c.budget.Seconds())
 	c.isConverging = true
+	isOverspent := c.totalBytes >= max(maxSentFactor*float64(c.memoryBytes), minOverspentBytes) &&
+		c.leastDirtyBytes > 0 && float64(dirtyBytes) > overspentProgressRatio*float64(c.leastDirtyBytes)
 	switch fitsBudget := dirtyBytes <= budgetBytes; {
 	case dirtyBytes <= c.acceptedBytes, isUrgent && dirtyBytes <= max(2*maxIdleBytes, urgentBudgetFactor*budgetBytes):
 		return true
@@ -117,6 +123,10 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 		c.raiseThrottle(max(minThrottleFactor, c.cleanShare), dirtyBytes)
 	case !fitsBudget && c.throttle < c.throttleLimit && (c.throttle == 0 || c.isCollectedLate) && c.getForecastFactor() < 1:
 		c.raiseThrottle(max(minThrottleFactor, c.getForecastFactor()), dirtyBytes)
+	case isOverspent && fitsBudget:
+		return true
+	case isOverspent && c.throttle < c.throttleLimit:
+		c.raiseThrottle(throttleFactor, dirtyBytes)
 	case c.leastDirtyBytes == 0 || float64(dirtyBytes) <= progressRatio*float64(c.leastDirtyBytes):
 		c.restartStallCount(dirtyBytes)
 	case fitsBudget:

@@ -130,3 +130,15 @@ func TestRoundsOfAWaitingGuestBecomeRareOnlyIfItIsQuiet(t *testing.T) {
 		require.Equal(t, time.Second/2, busy.getWaitingRoundInterval(waitedTime))
 	}
 }
+
+// Small rounds use fewer channels and are slower, so the dirty set of a fast guest oscillates around the budget.
+func TestOscillatingDirtySetEndsSoonAfterTwiceTheMemory(t *testing.T) {
+	const memoryBytes = 512 << 20
+	sizes := []float64{220 << 20, 95 << 20, 50 << 20, 30 << 20}
+	for range 100 {
+		sizes = append(sizes, 10<<20, 14<<20, 9<<20, 30<<20)
+	}
+	_, pauseBytes, sentBytes := simulatePrecopy(t, memoryBytes, dirtyInSequence(sizes...))
+	require.LessOrEqual(t, pauseBytes, float64(10<<20))
+	require.Less(t, sentBytes, 2.2*memoryBytes)
+}
