@@ -101,14 +101,15 @@ func (e *Engine) moveChunk(s, source *segment, c *chunk, pages *loadedPages) err
 		x.putZero(s, zero, true)
 	}
 	for _, stored := range entries {
-		block, target := c.getBlock(stored.offset), s.findLayer(stored.version)
+		extent := Extent{Version: stored.version, FirstBlock: c.getBlock(stored.offset), BlockCount: 1}
+		block, target := extent.FirstBlock, x.selectLayer(s, extent)
 		// Of two copies of a version, the target's is from a repair.
 		previous := target.findChunk(uint64(c.index)).getBuffered(stored.offset)
 		if stored.isReplacement = false; !stored.replaces(&previous) {
 			x.releasePage(source, block, stored.location)
 			continue
 		}
-		records = appendBlockReference(appendExtentRecord(records, s.key, Extent{Version: stored.version, FirstBlock: block, BlockCount: 1}, true), stored)
+		records = appendBlockReference(appendExtentRecord(records, s.key, extent, true), stored)
 		x.transferPage(source, target, block, stored.location)
 		x.putSettled(target, block, stored, true)
 	}

@@ -42,6 +42,8 @@ type segment struct {
 	// layers is ordered by cut, and is never modified in place. The chunks of a folding layer before foldedChunkCount are empty.
 	layers           []layer
 	foldedChunkCount uint64
+	// hintID is zero while the segment has no layerHints.
+	hintID uint64
 	// livePageCount is the number of pages of data.
 	livePageCount int
 	// hasLostVersions is set once a version has been stored without data.
@@ -74,6 +76,8 @@ type index struct {
 	nodeMetadata           []byte
 	// scrubCursor is where the scrub continues after a restart. It is zero between passes.
 	scrubCursor blockAddress
+
+	hints layerHints
 
 	segments map[SegmentKey]*segment
 	// handles[h-1] is the segment with handle h.
@@ -203,7 +207,7 @@ func (x *index) putZero(s *segment, extent Extent, isSettled bool) {
 		x.applyMutations(s, extent)
 	}
 	if isSettled || !s.watermark.Less(extent.Version) {
-		x.putSettledZero(s.findLayer(extent.Version), extent)
+		x.putSettledZero(x.selectLayer(s, extent), extent)
 	} else {
 		x.putUnsettledZero(s, extent)
 	}

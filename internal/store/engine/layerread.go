@@ -47,6 +47,7 @@ func (e *Engine) selectLayeredVersions(s *segment, view View, read *PendingRead)
 func (e *Engine) selectChunkVersions(s *segment, view View, read *PendingRead, start, end, bottom, top int) {
 	var found, decided blockMask
 	chunkIndex, remainingCount := (read.firstBlock+uint64(start))/ChunkBlocks, end-start
+	top = min(top, e.index.hints.findTopPosition(s, read.firstBlock+uint64(start), end-start))
 	for position := top; position >= bottom; position-- {
 		l := s.getLayer(position)
 		c := l.findChunk(chunkIndex)

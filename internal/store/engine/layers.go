@@ -76,7 +76,7 @@ func (s *segment) findLayer(version vdisk.Version) *segment {
 
 // settleEntry stores an entry whose page s owns in its layer.
 func (x *index) settleEntry(s *segment, block uint64, stored entry, isReplacement bool) {
-	target := s.findLayer(stored.version)
+	target := x.selectLayer(s, Extent{Version: stored.version, FirstBlock: block, BlockCount: 1})
 	if target != s {
 		x.transferPage(s, target, block, stored.location)
 	}
@@ -166,7 +166,7 @@ func (x *index) setLayers(s *segment, layers []layer) {
 		}
 	}
 	x.imageBytes += getLayerTableBytes(layers) - getLayerTableBytes(s.layers)
-	s.layers = layers
+	s.layers, s.hintID = layers, 0
 	x.queueFolding(s)
 }
 

@@ -138,7 +138,7 @@ func (x *index) settle(s *segment, watermark vdisk.Version) {
 	}
 	zeroCount := 0
 	for ; zeroCount < len(set.zeros) && !watermark.Less(set.zeros[zeroCount].Version); zeroCount++ {
-		x.putSettledZero(s.findLayer(set.zeros[zeroCount].Version), set.zeros[zeroCount])
+		x.putSettledZero(x.selectLayer(s, set.zeros[zeroCount]), set.zeros[zeroCount])
 	}
 	set.zeros = slices.Delete(set.zeros, 0, zeroCount)
 	x.imageBytes -= zeroCount * writeRecordBytes
