@@ -84,3 +84,11 @@ Measured afterwards, not alternating. In the first run with 50 ms storage, other
 
 - A guest near the link's rate, or one whose small memory is mostly I/O buffers, still sends its memory more than three times.
 - While the destination registers its grant with a slow store, the source sends a round every 250 ms or more, which a fast guest makes useless.
+
+## The tail on channels
+
+With channels, `fast-dirty.yaml` sent at most 2.7, 2.1 and 3.1 times its memory in three runs on 32 idle vCPUs. A log of the rounds on another machine showed the forecast working,
+and then up to 20 rounds between 2 and 15 MiB. A round under 4 MiB takes one connection, which is slower than the guest, so the dirty set grows again; each turn raised the accepted size by only a quarter.
+
+Once twice the memory and 512 MiB are sent, the first round that does not shrink the set to 0.6 now pauses if it fits the budget, and throttles otherwise. A model of such an oscillation went from 2.56 to under 2.2 times.
+Small guests keep waiting for the end of a burst, which costs little. **Not confirmed:** the logged machine sent only 1.7 times, so this tail is the likely cause of 3.1 and not a proven one.

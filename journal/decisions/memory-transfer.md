@@ -31,22 +31,41 @@ With 16 streams the prototype reached 11.3 GiB/s at 0.9 + 1.1. So 10 GiB/s needs
 
 ## Results
 
-Single runs on 32 idle vCPUs, with all changes together. Each change was **not** measured by itself: the development machine had a load of 70 to 260.
+Channels and huge pages together took `full-host.yaml` from 31 s to 11, and an 8 GiB guest's first round to 3 GiB/s. The rest was one lock, and then CPU time.
+Each row is the first round of 8 GiB on 32 idle vCPUs (Zen 3), as the range of three attempts on warm memory. The same code varies by about 5%.
 
-| | e5a5bb6 | With these changes | Target |
+| Change, by itself | GiB/s | CPU-seconds per GiB | Verdict |
 |---|---|---|---|
-| `full-host.yaml`, seconds | 31 | 15.4, then 11.3 | 6 |
-| Its hosts' CPU-seconds per GiB | | 6.4, then 3.9 | about 2 |
-| `fast-dirty.yaml`, times its memory | 2.6 | 3.2, before the second forecast below | 2.6 |
+| Before | 2.65 to 3.05 | 1.1 + 1.1 | |
+| [The pacer reads no socket that is being written](pacer.md) | 7.1 to 8.5 | 1.45 + 1.54 | Shipped. The rows below start from it. `full-host`: 7.8 and 8.3 s. |
+| No `runtime.Gosched` after each chunk | 9.1 to 9.4 | 1.25 + 1.32 | Shipped as one yield per 4 ms and channel, since the yield also starts the network poller. |
+| TLS writes straight from guest memory | 7.8 to 8.1 | 1.36 + 1.56 | Shipped. |
+| TLS reads straight into guest memory | 8.1 to 8.2 | 1.42 + 1.38 | Shipped. Both: 8.3 to 8.7. |
+| Chunks of 1 MiB | 7.9 | 1.46 + 1.56 | Nothing while they pass through buffers, which then exceed the L2 cache. |
+| No pacer at all | 8.4 to 8.6 | 1.36 + 1.51 | Its cost. |
+| `poll(2)` on the channel's thread instead of Go's poller | 7.7 to 7.9 | 1.46 + 1.55 | No gain. |
+| 24 channels; allocation 8 MiB ahead; a small `SO_SNDBUF` | 7.3 to 8.0 | | No gain. |
 
-The difference between the two runs is probably cold memory, and the second may still have had some.
-On the busy machine, `tools/measure_memory_copy.sh 2 12` cost 2.6 to 2.9 on the source and 2.5 to 3.4 on the destination, with pauses of 2.9 to 19 ms.
-A profile there had these shares of all samples: clearing new pages 18%, `memmove` 14%, AES-GCM 10%, the kernel's socket copies 5%.
+The shipped ones together are commit 68e7828: 9.0 to 10.7 GiB/s at 1.15 + 1.19, and `full-host` in 6.3 to 6.9 s. From there:
+
+| Change, by itself | GiB/s | Verdict |
+|---|---|---|
+| A yield after each chunk again; every 16 ms | 8.7 to 9.4; 9.4 to 9.8 | 4 ms stays. |
+| Windows that do not shrink at the end of a round | 9.7 to 10.0 | No difference at this size. Shrinking is kept for QEMU's batches of a few MiB, and was not measured there by itself. |
+| Socket calls of 128 KiB; reads of 64 KiB; 4 MiB unsent | 8.9 to 9.9; 10.2 to 10.5; 9.5 to 10.1 | Noise. |
+| 24 channels on 16 or 24 CPUs | 10.4 to 10.9 | At most 5%, for half as many descriptors again. Not shipped. |
+| Chunks of 1 MiB | 10.8 to 11.2, at 1.06 + 1.13 | Shipped while the pacer's window is at least 16 MiB. That form has not run on an idle machine. |
+| 12 writers instead of 16, in `full-host` | 6.5 s | So the writers' count is not its limit. |
+
+A read into guest memory can block for as long as the source is silent. It therefore holds only a reference to the mapping, no lock that the copy's destruction needs,
+and the last chunk is refused while such a read is open.
 
 ## What is left
 
-Copies in user space cost more than the cipher. A page is copied three times on the source (into the frame, the record and the socket batch) and at least three times
-on the destination. Reading long runs straight into guest memory, and writing them straight from it, would remove two of the six.
+- About 24 of the 32 vCPUs are busy, and the cost per GiB rises with their number, as it would on sibling threads. AES-GCM is a third of it; Go has no VAES code, which OpenSSL shows to be 2.7 times faster.
+- `full-host` needs 4.0 s at 10 GiB/s and takes 6.3 or more, at 2.65 CPU-seconds per GiB. On 24 Intel vCPUs, half of its memory moved in 2.6 to 2.7 s, and the link was idle for under 100 ms between two batches of four VMs.
+  So the gaps are not the cause there. The benchmark gives the source 16 Go processors for 16 writers, and 64 channels take turns on them: profile that on an idle machine next.
+- The first run on cold memory had one pause of 35 ms, which is unexplained.
 
 ## Convergence
 

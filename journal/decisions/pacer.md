@@ -23,7 +23,7 @@ Later rounds precede first rounds, because a starved later round would throttle 
 
 On the simulated links of `pacer_test.go` (idle, 60% disk traffic, 25 Gbit/s, 10 ms away, 5 ms of jitter), pre-copy gets within 12% of the spare bandwidth, and no disk request queues for 20 ms.
 
-Two runs on shaped links with real processes timed out, on a machine with a load of over 100. In the second, 13,991 of 14,036 requests of the control intervals took over 200 ms, so neither says whether the problem is solved.
+The first runs on shaped links with real processes timed out, on a machine with a load of over 100.
 They did show the minimum at work. With the link apparently saturated by the disks' backlog, the first minimum of 256 KiB gave four attempts 11 MB/s together, and their guests were throttled by 95%.
 The minimum is therefore 512 KiB, which is 4 ms of such a link.
 
@@ -35,8 +35,31 @@ A goroutine dump on the busy machine had 14 of 16 channels waiting for the windo
 A queue delays every chunk, and a slow receiver only some. So the window now doubles after any interval in which one full chunk was acknowledged within 1 ms, and otherwise falls by at most half.
 A link of 1 Gbit/s cannot give that evidence. In a simulation with late acknowledgements, the rate rose from 1.3 to over 1.9 of 2.1 GB/s; the doubling alone gave 1.8.
 
+That was not the limit either: the rate stayed at 3 GiB/s. Sampled goroutine stacks then had most writers waiting for the pacer's *mutex*, whose holder was in `getsockopt`.
+`TCP_INFO` takes the socket's lock, which a write of 256 KiB holds. A poll of 16 busy sockets outlasted its interval of 0.5 ms, so the next one began at once.
+A poll now skips young writes, and a writer reads its own socket outside the mutex. That alone gave 8 GiB/s. A CPU profile could not show it, nor could four channels on 8 cores.
+
+## A short queue does not protect the disks
+
+Two hosts on links of 1 Gbit/s, which disk writes fill to 60%; real processes on 8 idle cores; one run per row unless it has two values. The disks' connections use BBR, the machine's default.
+
+| Rule | Guests | Request p99; maximum, ms | Over 200 ms | Spare bandwidth used |
+|---|---|---|---|---|
+| The window alone | 8 of 64 MiB | 76, 102; 166, 268 | 0, 9 | 96% |
+| One busy connection per MiB of window | 8 of 64 MiB | 46; 88 | 0 | 95% |
+| The same, not counting a round trip's data, which long paths need | 8 of 64 MiB | 66; 206 | 1 | 95% |
+| | 8 of 256 MiB | **21,566; 30,604** | 87,622 | 88 to 95% |
+| Wait while the store's sockets have over 64 KiB unsent | 8 of 64 MiB | 19; 39 | 0 | 96% |
+| | 3 of 256 MiB | 27; 72 | 0 | 100% |
+
+The link's queue was under 3 ms at the median in every row. The requests waited in their own sockets: BBR keeps about two round trips of the *empty* link in flight, so any standing queue starves it, most of all beside a channel's Reno.
+The regression script has guests without channels and passed with the first row, which hid that.
+
+The last rule is shipped. Bytes that wait for a slow or silent store node do not count, nothing waits while the link has been proven free within 50 ms, and a host still sends a chunk every 15 ms.
+
 ## What it costs
 
 - One `getsockopt` per chunk, and a poll every 0.5 ms while the window is full.
 - The pacer sees only its own host's sending. Several sources that send to one destination each keep their minimum.
+- It does not see disk *reads* that queue behind pre-copy on the destination's inbound link. Only the window bounds that queue, and the case is unmeasured.
 - Reno is slower than BBR on a long path that loses packets.

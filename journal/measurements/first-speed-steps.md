@@ -15,6 +15,6 @@ docs/performance.md has the alternated runs of `full-host.yaml` and `storm-large
 
 **Costs.** Pauses that start closer together are longer: `storm-large-disks` went from 13-15 to 21-26 ms at p99. `full-host` has a higher I/O stall. The store runs were disturbed (vCPU wait of up to 17%), so the loss in reads is neither shown nor excluded.
 
-**A wrong guess.** The first round of an 8 GiB stand-in kept about three cores busy on each side, at 2.4 to 2.8 GiB/s. The pacer's window was blamed and widened (26029e7). On idle cores that gave 2.65 to 3.05 GiB/s, so another limit remains. It has no profile yet.
+**A wrong guess.** The first round of an 8 GiB stand-in kept about three cores busy on each side, at 2.4 to 2.8 GiB/s. The pacer's window was blamed and widened (26029e7). On idle cores that gave 2.65 to 3.05 GiB/s, so another limit remained: [the pacer's mutex](../decisions/pacer.md).
 
 **Regression scripts.** Those that restore or roll back controller records now stop at the closed records. They pass if an operator runs `cluster reconcile --confirm` when asked; [witnessed records](../decisions/witnessed-records.md) lists them.
