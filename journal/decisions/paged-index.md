@@ -60,4 +60,6 @@ A chunk whose pages were lost leaves the live counts of its files too high until
 - A deletion of 4 TiB frees about 25 GiB a second on idle cores and tmpfs. On a shared disk at a load average of 80, it had not ended after 12 minutes. A scan for compaction ran beside it, and took more CPU time than the deletion.
 - The release, 60% full and under closed-loop overwrites, takes every free file, then refuses repair and stays degraded for as long as the load lasts. An upgrade that waits for health
   before each store node therefore never starts. With the store nodes first, the cluster became healthy, and the files fell to 83%.
+- The large disk's own p99 was 39 to 435 ms. The fixture takes three quarters of a node's CPU time there, to compute pages and to collect their garbage. But comparisons under random writes also
+  read index pages on a connection's goroutine (`ListLevelDigests`, 4.5%). Check next whether guests wait for those.
 - Not shown: compaction at 20 TiB. The log starts at 1.3 times its data, and would need hours of overwrites. `TestNodesThatAre60PercentFull` shows it at 8.8 GiB.

@@ -34,4 +34,7 @@ The run that had them shared its device with other jobs, and the run that did no
 | Creating a file | 11, 123 | 94, 418 |
 
 The guess was the file system's work for new extents. It makes no difference: one flush of another process fills the device's queue, and all three replicas were on that device.
-The original run was not repeated, so this is the probable cause, not a proven one. A node could also create a file while it held the engine's mutex, which stalled its reads too. Bulk writers now wait for a spare file instead.
+A later experiment reproduced it on the store, at 10,000 writes a second for 15 s, beside fio with 200 synchronous writes a second. Alone, the store's longest request took 34 ms and fio's 15.
+With two runs of `dd conv=fsync` of 1,500 MiB on the same device, they took 1,068 and 634 ms. A commit makes four operations, each of which can wait behind such a flush.
+
+A node could also create a file while it held the engine's mutex, which stalled its reads too. Bulk writers now wait for a spare file instead.

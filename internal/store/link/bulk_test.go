@@ -130,3 +130,21 @@ func TestOnlyABusyConnectionReservesProcessors(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyLargeRequestsReserveAStoreNodesProcessors(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var isReserved atomic.Bool
+		r := processorReservation{reserve: func() func() {
+			isReserved.Store(true)
+			return func() { isReserved.Store(false) }
+		}}
+		for _, blockCount := range []uint32{1, 256} {
+			for range 10_000 {
+				r.addLargeRequests([]wire.Message{{Kind: wire.KindWrite, BlockCount: blockCount}})
+			}
+			require.Equal(t, blockCount > 1, isReserved.Load())
+		}
+		time.Sleep(3 * tickInterval)
+		require.False(t, isReserved.Load())
+	})
+}

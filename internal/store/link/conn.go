@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/frame"
 	"drainless/internal/rpc/transport"
 	"drainless/internal/store/wire"
@@ -34,6 +35,8 @@ type Conn struct {
 	writer   *frame.Writer
 	liveness liveness
 	schedule *flushSchedule
+	// largeRequests is nil on a dialer's side.
+	largeRequests *processorReservation
 	// processID is that of the acceptor. A dialer knows it once identified is closed.
 	processID  uint64
 	identified chan struct{}
@@ -57,7 +60,7 @@ func newConn(socket transport.Conn, dialerName string, isDialer bool, wakeSignal
 // I/O. The caller must call Serve or Close.
 func Accept(socket transport.Conn) *Conn {
 	c := newConn(socket, socket.Peer().Name, false, make(chan struct{}, 1))
-	c.processID = processID
+	c.processID, c.largeRequests = processID, &processorReservation{reserve: processors.Reserve}
 	return c
 }
 
@@ -205,6 +208,9 @@ func (c *Conn) deliverBatch(decoder *wire.Decoder, kind byte, payload []byte, re
 	}
 	if count > 0 {
 		c.liveness.unansweredCount.Add(-int64(count))
+		if c.largeRequests != nil {
+			c.largeRequests.addLargeRequests(batch[:count])
+		}
 		c.liveness.isDelivering.Store(true)
 		receive(batch[:count])
 		c.liveness.isDelivering.Store(false)

@@ -7,6 +7,7 @@ import (
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/platform/processors"
+	"drainless/internal/store/wire"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	yieldBytes = 256 << 10
 	// A bulk connection is busy while it moves busyBytes per tickInterval.
 	busyBytes = 8 << 20
+	// largeRequestCost is the cost from which one request occupies a processor for long.
+	largeRequestCost = 128 << 10
 )
 
 // observedStream records traffic by the byte, so a large frame on a slow
@@ -53,8 +56,9 @@ func (s *observedStream) recordTransfer(totalBytes *int, addedBytes int) {
 	processors.Yield()
 }
 
-// processorReservation keeps all Go processors available while a bulk connection is busy.
-// An agent otherwise has just enough for the bulk goroutines, behind which all others then wait.
+// processorReservation keeps all Go processors available while a bulk connection, or a store node's
+// connection with large requests, is busy. A daemon otherwise has just enough for those goroutines,
+// behind which all others then wait.
 type processorReservation struct {
 	reserve func() (release func())
 
@@ -63,6 +67,14 @@ type processorReservation struct {
 	intervalBytes  int
 	isTimerRunning bool
 	release        func()
+}
+
+func (r *processorReservation) addLargeRequests(requests []wire.Message) {
+	for index := range requests {
+		if request := &requests[index]; request.Kind.IsData() && request.GetCost() >= largeRequestCost {
+			r.addBytes(request.GetCost())
+		}
+	}
 }
 
 func (r *processorReservation) addBytes(count int) {
