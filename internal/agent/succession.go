@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +22,14 @@ import (
 	"drainless/internal/vmm"
 )
 
-// preparationTimeout is below replacement.PreparationTimeout, so that the successor can name the cause.
-const preparationTimeout = 10 * time.Second
+const (
+	// preparationTimeout is below replacement.PreparationTimeout, so that the successor can name the cause.
+	preparationTimeout = 10 * time.Second
+	// maxPreparationCount keeps the probes of the new store links from delaying the guests' requests.
+	maxPreparationCount = 2
+	// keptDisksAdoptionDelay lets the replays complete before a VMM's main loop gets the commands of an adoption.
+	keptDisksAdoptionDelay = 100 * time.Millisecond
+)
 
 // succession is what an agent has from the one that it has replaced. The zero value has nothing.
 type succession struct {
@@ -83,6 +90,7 @@ func (a *agent) takeOver(ctx context.Context, predecessor *replacement.Predecess
 	if err := a.prepareSuccession(ctx, predecessor.Offer); err != nil {
 		return err
 	}
+	runtime.GC() // The next cycle then comes after the time in which the disks wait.
 	var endPriority func()
 	var suspensionTime time.Time
 	disks, lock, err := predecessor.TakeOver(func() { suspensionTime, endPriority = time.Now(), a.priority.BeginPause() })
@@ -116,6 +124,7 @@ func (a *agent) prepareSuccession(ctx context.Context, offer replacement.Offer) 
 	ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxPreparationCount)
 	if offer.HasController {
 		group.Go(func() error { return a.checkControllers(ctx) })
 	}
@@ -227,7 +236,9 @@ type successorDriver struct {
 
 func (d successorDriver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	d.succession.waitForPredecessor()
-	config.HasKeptDisks = d.succession.finishCopy(config.Directory) == len(config.DiskSockets)
+	if config.HasKeptDisks = d.succession.finishCopy(config.Directory) == len(config.DiskSockets); config.HasKeptDisks {
+		time.Sleep(keptDisksAdoptionDelay)
+	}
 	return d.Driver.Adopt(ctx, config)
 }
 

@@ -24,6 +24,7 @@ import (
 var (
 	stallGuestCount = flag.Int("stall-guests", 0, "guests in TestMeasureAgentStalls, which is skipped without any")
 	stallIOPS       = flag.Int("stall-iops", 500, "requests a second of each of those guests")
+	stallActions    = flag.String("stall-actions", "nothing,resize,replacement,SIGKILL", "what happens during the measurements")
 	stallDiskSize   = flag.String("stall-disk-size", "64MiB", "size of the data disk of each of those guests, below 5TiB")
 )
 
@@ -100,6 +101,9 @@ func readRestartDelay(t *testing.T) time.Duration {
 
 // measureStall runs action while each guest submits random requests.
 func measureStall(t *testing.T, name string, guests []*testVM, action func()) {
+	if !strings.Contains(*stallActions, name) {
+		return
+	}
 	const (
 		rampTime, runTime = 3 * time.Second, 4 * time.Second
 		// These are the indexes of the maximum total latency, in microseconds, in fio's terse output.
