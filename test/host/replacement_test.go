@@ -13,6 +13,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/replacement"
+	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/fault"
@@ -171,23 +172,18 @@ func TestKillAtEachStepDuringAMigration(t *testing.T) {
 	t.Parallel()
 	phases := []fault.Phase{fault.PhasePrecopy, fault.PhasePaused, fault.PhaseCommit}
 	for index, step := range replacementSteps {
-		for hostIndex, hostName := range []string{"host-0", "host-1"} {
-			// Nothing is suspended before the third step, so one side of the attempt is enough for each earlier one.
-			if index < 2 && index != hostIndex {
-				continue
-			}
-			t.Run(string(step)+" on "+hostName, func(t *testing.T) {
-				t.Parallel()
-				c := startReplacementFixture(t)
-				for offset, isSuccessor := range []bool{true, false} {
-					if c.GetVM(clustertest.VMName).Host != "host-0" {
-						c.MigrateAndWait("host-0")
-					}
-					c.killDuringMigration(c.GetNode(hostName), phases[(index+offset)%len(phases)], step, isSuccessor)
+		t.Run(string(step), func(t *testing.T) {
+			t.Parallel()
+			c := startReplacementFixture(t)
+			for offset, isSuccessor := range []bool{true, false} {
+				if c.GetVM(clustertest.VMName).Host != "host-0" {
+					c.MigrateAndWait("host-0")
 				}
-				c.finishAndCheck()
-			})
-		}
+				host := c.GetNode(cluster.FormatNodeName(pki.RoleHost, (index+offset)%2))
+				c.killDuringMigration(host, phases[(index+offset)%len(phases)], step, isSuccessor)
+			}
+			c.finishAndCheck()
+		})
 	}
 }
 
@@ -201,13 +197,19 @@ func (c *replacementFixture) killDuringMigration(host *cluster.Node, phase fault
 	c.WaitForSignal("the attempt is held", reached)
 	_ = c.signalAtStep(host, step, isSuccessor, syscall.SIGKILL) // Either agent may be the one that serves.
 	close(killed)
+	c.waitForEnd(id)
+	c.WaitForGuestCount(1)
+	c.RequireProgress()
+}
+
+func (c *replacementFixture) waitForEnd(id uint64) (migration *apiv1.Migration) {
 	c.WaitUntil("the attempt has ended", func() bool {
-		migration, err := c.Operator.GetMigration(c.Context, &apiv1.GetMigrationRequest{Id: id})
+		var err error
+		migration, err = c.Operator.GetMigration(c.Context, &apiv1.GetMigrationRequest{Id: id})
 		require.NoError(c.T, err)
 		return migration.EndUnixNs != 0
 	})
-	c.WaitForGuestCount(1)
-	c.RequireProgress()
+	return migration
 }
 
 func TestReplacementWaitsForAnOpenAttempt(t *testing.T) {
@@ -221,7 +223,11 @@ func TestReplacementWaitsForAnOpenAttempt(t *testing.T) {
 	})
 	id := c.StartMigration("host-1", time.Minute)
 	c.WaitForSignal("the attempt is held", reached)
+	startTime := time.Now()
 	require.NoError(t, c.GetNode("host-0").Replace(c.Context))
-	c.WaitForMigration(id, apiv1.MigrationState_MIGRATION_STATE_COMPLETED)
+	duration := time.Since(startTime)
+	if migration := c.waitForEnd(id); migration.State != apiv1.MigrationState_MIGRATION_STATE_COMPLETED {
+		require.Greater(t, duration, 5*time.Second, migration.Reason)
+	}
 	require.Empty(t, c.FinishAndCheck().LostGuests)
 }

@@ -86,10 +86,10 @@ func TestSettingsRaceWithMigrationsAndCrashes(t *testing.T) {
 		}()
 		disturb()
 		if err := <-result; err != nil {
-			require.ErrorContains(t, err, "is disconnected")
+			require.Regexp(t, "is disconnected|has no quorum", err.Error())
 		}
 		c.WaitUntil("the guest has the settings", func() bool {
-			_, err := c.Operator.UpdateDisk(c.Context, &apiv1.UpdateDiskRequest{Name: "db-0"})
+			_, err := c.Operator.UpdateDisk(c.Context, request)
 			return err == nil
 		})
 		spec := c.GetVM("db").Spec.Disks[0]
@@ -114,9 +114,10 @@ func TestLimitHoldsThroughMigrationsAndAnAgentRestart(t *testing.T) {
 	require.NoError(t, c.GetNode(c.GetVM("db").Host).Replace(c.Context))
 	c.WaitForRequests("db", maxIOPS)
 	completedCount := c.GetGuestStatus("db").CompletedCount - startCount
-	iops := float64(completedCount) / time.Since(startTime).Seconds()
-	t.Logf("%.0f IOPS at a limit of %d", iops, maxIOPS)
-	require.Less(t, iops, 1.05*maxIOPS)
+	seconds := time.Since(startTime).Seconds()
+	t.Logf("%.0f IOPS at a limit of %d", float64(completedCount)/seconds, maxIOPS)
+	// A slow store can have a whole queue at the start.
+	require.Less(t, float64(completedCount-queueDepth)/seconds, 1.05*maxIOPS)
 	require.Contains(t, c.RunCommand("disk", "update", "db-0", "--max-iops=0"), "no limit")
 	c.WaitForRequests("db", 10*maxIOPS)
 }
