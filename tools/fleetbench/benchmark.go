@@ -24,10 +24,12 @@ import (
 )
 
 const (
-	allStepNames                     = "plan,failover,instant,uneven,reconnect,node,rack,crash,sustain"
-	linkLatency                      = 200 * time.Microsecond
-	storageLatency                   = 2 * time.Millisecond
-	basePort                         = 17400
+	allStepNames   = "plan,failover,instant,uneven,reconnect,node,rack,crash,sustain"
+	linkLatency    = 200 * time.Microsecond
+	storageLatency = 2 * time.Millisecond
+	basePort       = 17400
+	// One goroutine at a time builds a Hello, so the store nodes would time out if all connected at once.
+	storeConnectInterval             = 3 * time.Millisecond
 	guestsPerHost                    = 2
 	stepTimeout                      = 10 * time.Minute
 	maxControllerBytes, maxEtcdBytes = 8 << 30, 3 << 30
@@ -222,6 +224,7 @@ func (b *benchmark) connectNodes(ctx context.Context, stores []*simhost.Store) e
 		go func() {
 			_ = b.fleet.ConnectStore(ctx, nodelink.Config{Transport: transport.New(credentials, nil), Addresses: controllers}, store)
 		}()
+		time.Sleep(storeConnectInterval)
 	}
 	if err := b.waitForStatus(ctx, "the store nodes", func(status *apiv1.ClusterStatus) bool { return int(status.ConnectedStoreCount) > len(stores) }); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -119,6 +120,7 @@ func (s *seeder) addHost(world *simhost.World, index, vmCount int, group string)
 	h.FailureDomain, h.Labels = fmt.Sprintf("rack-%d", index/hostsPerDomain), map[string]string{"pool": simulatedPool}
 	s.records = append(s.records, record.Encode(&record.Host{
 		Name: h.Name, BootId: h.GetBootID(), HandoffAddress: h.Name + ":1", MemoryBytes: h.MemoryBytes, CpuCount: h.CPUCount, FailureDomain: h.FailureDomain, Labels: h.Labels,
+		Features: feature.ListNames(),
 	}))
 	for cell := s.getCell(h.Name); vmCount > 0; vmCount, group = vmCount-1, "" {
 		gibibytes := vmGibibytes[random.IntN(len(vmGibibytes))]

@@ -81,7 +81,7 @@ func (p *Planner) AddStore(name, address, failureDomain string, incarnation uint
 	position := &nodepb.StorePosition{Incarnation: incarnation}
 	p.manager.ConnectStore(name, 1, &nodepb.StoreHello{Address: address, FailureDomain: failureDomain, Position: position})
 	p.manager.HandleHeartbeat(name, &nodepb.StoreHeartbeat{Position: position, CapacityBytes: StoreCapacityBytes})
-	return &record.Store{Name: name, Address: address, FailureDomain: failureDomain}
+	return &record.Store{Name: name, Address: address, FailureDomain: failureDomain, Features: feature.ListNames()}
 }
 
 // AddDisk returns a disk that has had no grant outside the records.

@@ -94,7 +94,8 @@ func serveStream[Message, Command any](ctx context.Context, f *Fleet, simulated 
 	}}
 	f.helloMutex.Lock()
 	f.Update(func(*World) {
-		if simulated.IsUp() {
+		// The stream may have timed out behind the other Hellos.
+		if simulated.IsUp() && ctx.Err() == nil {
 			simulated.Connect(link)
 		} else {
 			cancel(errNodeDown)

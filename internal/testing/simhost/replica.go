@@ -34,6 +34,8 @@ type simulatedReplica struct {
 	config *signedConfig
 	// hasData is set for a founding member, and once a later one has copied.
 	hasData bool
+	// isSeeded is set until the first change of a replica of FoundSegment. Its report then needs no access to config.
+	isSeeded bool
 
 	promisedBallot, acceptedBallot uint64
 	acceptedSuccessor              []byte
@@ -55,6 +57,9 @@ func (s *Store) getJoinedVersion(config vdisk.SegmentConfig) uint32 {
 
 func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 	r := s.image.replicas[key]
+	if r.isSeeded {
+		return &nodepb.SegmentReport{DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: 1, LiveBytes: s.ReplicaBytes, IsVoting: true}
+	}
 	config := r.config.getConfig()
 	var unreachableMembers, membersWithoutHost uint32
 	for index, member := range config.ListMembers() {
@@ -89,11 +94,12 @@ func (s *Store) searchFormerReplicas(sets []*nodepb.FormerReplicaSet) (reports [
 }
 
 // FoundSegment gives each member of a first configuration its replica, without the cost of a command. It needs Config.Signer.
+// Those replicas ignore a node's simulated damage and unreachable peers.
 func (w *World) FoundSegment(config vdisk.SegmentConfig) {
 	key, signed := segmentKey{config.Disk, config.Index}, &signedConfig{SegmentConfig: config}
 	w.checkConfiguration(key, signed)
 	for _, member := range config.Members {
-		w.stores[member.Node].image.replicas[key] = simulatedReplica{config: signed, hasData: true}
+		w.stores[member.Node].image.replicas[key] = simulatedReplica{config: signed, hasData: true, isSeeded: true}
 	}
 }
 
@@ -156,7 +162,7 @@ func (s *Store) answerProposal(proposal *nodepb.SuccessorProposal) *nodepb.Segme
 	}
 	key := segmentKey{vdisk.ID(report.DiskId), report.Index}
 	r := s.image.replicas[key]
-	if r.promisedBallot = proposal.Ballot; len(proposal.Successor) > 0 {
+	if r.isSeeded, r.promisedBallot = false, proposal.Ballot; len(proposal.Successor) > 0 {
 		r.acceptedBallot, r.acceptedSuccessor = proposal.Ballot, proposal.Successor
 	}
 	s.image.replicas[key] = r

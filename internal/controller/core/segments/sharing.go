@@ -204,7 +204,8 @@ func (m *Manager) reconcileSharedGroup(g *group) {
 	if g.countSegments() == 0 {
 		return
 	}
-	if g.needsNewConfiguration() {
+	// Without a quorum no step is possible, and an outage of most stores would split every group.
+	if g.countVoters((*replica).isVoting) >= vdisk.Quorum && g.needsNewConfiguration() {
 		for _, id := range slices.Clone(g.sharing.segments) {
 			m.splitSegment(id)
 		}
