@@ -39,7 +39,7 @@ import (
 const (
 	streamWindowBytes = 256 << 10
 	// maxGarbageBytes is what the heap of a large fleet may grow by between two collections.
-	maxGarbageBytes = 1 << 30
+	maxGarbageBytes = 768 << 20
 )
 
 // daemon also implements the relay service.

@@ -168,16 +168,11 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	b.printProgress("writing %d records to etcd", len(seeded.records))
 	var filler sync.WaitGroup
 	filler.Go(func() { b.fleet.Update(seeded.fillNodes) })
-	err = b.seedEtcd(ctx, plan, seeded.records)
-	if filler.Wait(); err != nil {
+	defer filler.Wait()
+	if err := b.seedEtcd(ctx, plan, seeded.records); err != nil {
 		return fmt.Errorf("seed etcd: %w", err)
 	}
 	b.vmCount, seeded.records = seeded.vmCount+guestsPerHost*b.realHostCount, nil
-	debug.FreeOSMemory()
-	// A collection of the simulated fleet takes every CPU from the controllers, so it waits for a limit.
-	debug.SetMemoryLimit(int64(garbage.GetLiveBytes())*2 + 1<<30)
-	debug.SetGCPercent(-1)
-	go b.fleet.Run(ctx)
 
 	b.printProgress("starting the controllers")
 	b.cluster, err = cluster.Start(cluster.Config{
@@ -199,6 +194,12 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	if err := b.createRealVMs(ctx); err != nil {
 		return err
 	}
+	filler.Wait()
+	debug.FreeOSMemory()
+	// A collection of the simulated fleet takes every CPU from the controllers, so it waits for a limit.
+	debug.SetMemoryLimit(int64(garbage.GetLiveBytes())*2 + 1<<30)
+	debug.SetGCPercent(-1)
+	go b.fleet.Run(ctx)
 	b.printProgress("connecting the simulated nodes")
 	if err := b.connectNodes(ctx, seeded.stores); err != nil {
 		return err
