@@ -102,6 +102,9 @@ func newDiskExportCommand() *cobra.Command {
 		if command.Flags().Changed("snapshot") || command.Flags().Changed("since") {
 			return snapshot.run(command, client, arguments[0], path, *overwrite)
 		}
+		if _, err := image.LoadBackup(path); err == nil {
+			return FormatUsageError("%s%s describes %[1]s as the export of a snapshot; delete that manifest first, or export to another file", path, image.ManifestSuffix)
+		}
 		return copyDisk(command, client, arguments[0], "Exported", nil, func(view *apiv1.Disk, disk *image.Disk, progress *image.Progress) error {
 			return exportToFile(command, view, disk, path, *overwrite, progress)
 		})

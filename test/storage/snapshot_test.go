@@ -62,6 +62,7 @@ func TestSnapshotKeepsItsContentsUntilItIsDeleted(t *testing.T) {
 	c.RunCommand("snapshot", "create", "first", "--disk=data")
 	second := c.importDisk("data", 4, "--overwrite")
 	c.RunCommand("snapshot", "create", "second", "--disk=data")
+	c.RunCommand("disk", "resize", "data", "--size=6MiB")
 	c.createVM("vm", "--attach=data", "--read-ratio=0")
 	c.WaitForRequests("vm", 100)
 	c.RunCommand("snapshot", "create", "running", "--vm=vm")
@@ -112,6 +113,9 @@ func TestIncrementalExportsRestoreEverySnapshot(t *testing.T) {
 	for index := range 4 {
 		if c.runWrites("vm", 50); index == 2 {
 			c.importDisk("data", 1, "--overwrite") // It zeroes the rest.
+		} else if index == 3 {
+			c.RunCommand("disk", "resize", "data", "--size=20MiB")
+			c.importDisk("data", 16, "--overwrite")
 		}
 		expected = append(expected, c.ExportDisk("data"))
 		c.RunCommand("snapshot", "create", "nightly", "--vm=vm")
@@ -145,6 +149,10 @@ func TestIncrementalExportsRestoreEverySnapshot(t *testing.T) {
 	c.RunCommand("snapshot", "create", "other", "--disk=restored-0")
 	c.requireFailure("is an export of disk data", "disk", "export", "restored-0", getPath(6), "--snapshot=other", "--since", getPath(0))
 
+	c.requireFailure("delete that manifest first", "disk", "export", "data", getPath(0), "--overwrite")
+	manifest, err := os.ReadFile(getPath(0) + ".json")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(getPath(0)+".json", append([]byte("\ufeff"), manifest...), 0o600))
 	expected[0][100]++
 	require.NoError(t, os.WriteFile(getPath(0), expected[0], 0o600))
 	c.requireFailure("it is damaged", "disk", "restore", "bad", getPath(3))

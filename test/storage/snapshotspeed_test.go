@@ -44,9 +44,9 @@ func TestSpeedOfSnapshotOfLargeDisk(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	const window = 300 * time.Millisecond
 	var startTimes []time.Duration
-	for index := range 10 {
+	for index := range 40 {
 		startTimes = append(startTimes, clock.Now())
-		if index%2 == 1 {
+		if index%2 == 0 {
 			c.timeCommand("snapshot", "create", fmt.Sprint("s", index), "--vm=vm")
 		} else {
 			c.RunCommand("snapshot", "list")
@@ -69,7 +69,7 @@ func TestSpeedOfSnapshotOfLargeDisk(t *testing.T) {
 		}
 		return nil
 	}))
-	t.Logf("slowest request, alternately without and with a snapshot: %v", maxLatencies)
+	t.Logf("slowest request, alternately with a snapshot and without: %v", maxLatencies)
 }
 
 // measureIOPS runs a closed loop of 4 KiB requests on a disk.

@@ -223,3 +223,23 @@ func BenchmarkLayeredRead(b *testing.B) {
 		})
 	}
 }
+
+func TestRetainedSpaceCoversEveryChunkOfSeveralGroups(t *testing.T) {
+	const chunkCount = 2*DigestFanout + 3
+	e, sequence := openEngine(t, NewMemoryFileSystem(), 64<<20), uint64(0)
+	for round := range 3 {
+		if round > 0 {
+			addCut(t, e, &sequence)
+		}
+		for chunkIndex := range uint64(chunkCount) {
+			sequence++
+			// A block is overwritten in every other chunk.
+			block := chunkIndex*ChunkBlocks + chunkIndex%2*uint64(round)
+			_, err := e.WriteSettled(testKey, Write{Version: newVersion(1, sequence), FirstBlock: block, BlockCount: 1, IsLost: true})
+			require.NoError(t, err)
+		}
+	}
+	space, expectedBytes := e.MeasureRetainedSpace(testKey), uint64(chunkCount+1)/2*pageBytes
+	require.Equal(t, 2*expectedBytes, space.TotalBytes)
+	require.Equal(t, expectedBytes, space.ExclusiveBytes[e.ListCuts(testKey)[1].Snapshot])
+}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math/bits"
+	"time"
 
 	"drainless/internal/rpc/vdisk"
 )
@@ -12,9 +13,12 @@ type RetainedSpace struct {
 	ExclusiveBytes map[vdisk.SnapshotID]uint64
 	// TotalBytes is what the deletion of all cuts would free.
 	TotalBytes uint64
-	// ChunkCount is the number of chunk records that the measurement has visited.
+	// ChunkCount is the number of chunk records and of layers of groups that the measurement has visited.
 	ChunkCount int
 }
+
+// measurementPause lets a woken waiter take the engine's mutex, which a measurement would otherwise take again first.
+const measurementPause = 50 * time.Microsecond
 
 // MeasureRetainedSpace reads no index page, and holds the engine's mutex for DigestFanout chunks at a time.
 func (e *Engine) MeasureRetainedSpace(key SegmentKey) RetainedSpace {
@@ -23,18 +27,25 @@ func (e *Engine) MeasureRetainedSpace(key SegmentKey) RetainedSpace {
 	for firstChunk := uint64(0); firstChunk < maxChunkCount; {
 		e.mutex.Lock()
 		firstChunk = space.addGroup(e.getSegment(key), firstChunk, covers)
-		e.mutex.Unlock()
+		hasSleepers := e.mutex.sleeperCount.Load() > 0
+		if e.mutex.Unlock(); hasSleepers {
+			time.Sleep(measurementPause)
+		}
 	}
 	return space
 }
 
-// layerCovers has, for each chunk of a group, the blocks that have a version above the current layer:
+// chunkCover has the blocks of a chunk that have a version above the current layer:
 // in any layer, in the next one, and in those that are folded into it.
-type layerCovers [DigestFanout]struct{ any, next, folding blockMask }
+type chunkCover struct{ any, next, folding blockMask }
+
+type layerCovers [DigestFanout]chunkCover
 
 // addGroup adds the DigestFanout chunks from firstChunk on, and returns the first chunk of the next group that has a layer.
 func (r *RetainedSpace) addGroup(s *segment, firstChunk uint64, covers *layerCovers) (nextChunk uint64) {
-	*covers, nextChunk = layerCovers{}, maxChunkCount
+	nextChunk, r.ChunkCount = maxChunkCount, r.ChunkCount+len(s.layers)
+	// used has the elements of covers that belong to this group.
+	var used blockMask
 	var snapshot vdisk.SnapshotID
 	for position := len(s.layers) - 1; position >= -1; position-- {
 		l := s.getLayer(position)
@@ -42,7 +53,12 @@ func (r *RetainedSpace) addGroup(s *segment, firstChunk uint64, covers *layerCov
 			r.ChunkCount++
 			data, covered := c.getMasks()
 			for index := uint64(c.index); index < c.getEnd(); index++ {
-				cover := &covers[index%DigestFanout]
+				element := uint16(index % DigestFanout)
+				cover := &covers[element]
+				if !used.hasOffset(element) {
+					used.addOffset(element)
+					*cover = chunkCover{}
+				}
 				for i, word := range data {
 					r.TotalBytes += pageBytes * uint64(bits.OnesCount64(word&cover.any[i]))
 					if shadowed := word & cover.next[i] &^ cover.folding[i]; shadowed != 0 {
@@ -61,8 +77,9 @@ func (r *RetainedSpace) addGroup(s *segment, firstChunk uint64, covers *layerCov
 		}
 		if !s.layers[position].isFolding() {
 			snapshot = s.layers[position].cut.Snapshot
-			for index := range covers {
-				covers[index].next, covers[index].folding = covers[index].folding, blockMask{}
+			for element := range used.iterateOffsets() {
+				cover := &covers[element]
+				cover.next, cover.folding = cover.folding, blockMask{}
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package image
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -95,7 +96,7 @@ func LoadBackup(path string) (*Backup, error) {
 		return nil, fmt.Errorf("%s is not the export of a snapshot: %w", path, err)
 	}
 	b := &Backup{Path: path}
-	switch err = json.Unmarshal(text, &b.Manifest); {
+	switch err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &b.Manifest); {
 	case err != nil:
 	case b.FormatVersion != manifestFormatVersion:
 		err = fmt.Errorf("format_version is %d, expected %d", b.FormatVersion, manifestFormatVersion)

@@ -17,8 +17,8 @@ import (
 // ProtocolName and ProtocolVersion belong in the preamble of a connection.
 const (
 	ProtocolName    = "drainless-store"
-	ProtocolVersion = 3
-	// MinProtocolVersion is the lowest version that a link negotiates.
+	ProtocolVersion = 4
+	// MinProtocolVersion is the lowest version that a link negotiates. Version 4 adds cuts, which the feature "snapshots" keeps from its peers.
 	MinProtocolVersion = 3
 )
 
