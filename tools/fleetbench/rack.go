@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -91,22 +92,31 @@ func (b *benchmark) runRackWave(ctx context.Context) error {
 
 // countLinks counts the hosts and the other store nodes that share a disk with each store node. The second count is an upper bound for its peers.
 func (b *benchmark) countLinks(ctx context.Context) error {
-	linksByStore := map[string]map[string]bool{}
+	// Each store node has a flag for each node, by the index of its name.
+	indexes, linksByStore := map[string]int{}, map[string][]bool{}
+	getIndex := func(name string) int {
+		if _, exists := indexes[name]; !exists {
+			indexes[name] = len(indexes)
+		}
+		return indexes[name]
+	}
 	for page := (&apiv1.Page{Size: apiv1.MaxPageSize}); ; {
 		response, err := b.cluster.Operator.ListDisks(ctx, &apiv1.ListDisksRequest{Page: page})
 		if err != nil {
 			return err
 		}
 		for _, disk := range response.Disks {
+			nodeIndexes := []int{getIndex(b.hostsByVM[disk.VmName])}
 			for _, store := range disk.Stores {
-				if linksByStore[store] == nil {
-					linksByStore[store] = map[string]bool{}
-				}
+				nodeIndexes = append(nodeIndexes, getIndex(store))
+			}
+			for _, store := range disk.Stores {
 				links := linksByStore[store]
-				links[b.hostsByVM[disk.VmName]] = true
-				for _, peer := range disk.Stores {
-					links[peer] = true
+				links = append(links, make([]bool, len(indexes)-len(links))...)
+				for _, index := range nodeIndexes {
+					links[index] = true
 				}
+				linksByStore[store] = links
 			}
 		}
 		if page.Token = response.NextPageToken; page.Token == "" {
@@ -115,7 +125,7 @@ func (b *benchmark) countLinks(ctx context.Context) error {
 	}
 	maxCount := 0
 	for _, links := range linksByStore {
-		maxCount = max(maxCount, len(links)-1)
+		maxCount = max(maxCount, len(slices.DeleteFunc(links, func(hasLink bool) bool { return !hasLink }))-1)
 	}
 	b.printTarget(maxCount <= maxStoreLinkCount, "the most hosts and peers of one store node", "%d", maxCount)
 	return nil
