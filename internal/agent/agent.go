@@ -154,6 +154,9 @@ func (a *agent) adoptGuests(ctx context.Context) (err error) {
 		return fmt.Errorf("adopt the VMs in %s: %w", a.runtime.path, err)
 	}
 	a.succession.waitForPredecessor()
+	if err := a.runtime.raiseFormatVersion(); err != nil {
+		return fmt.Errorf("--runtime-directory %s: %w", a.runtime.path, err)
+	}
 	if a.serveSuccessors(ctx); a.config.reportServing != nil {
 		a.config.reportServing()
 	}

@@ -33,6 +33,16 @@ func (r *runtimeDirectory) loadBootID() (err error) {
 	return replaceFile(filepath.Join(r.path, "boot"), fmt.Appendf(nil, bootFileFormat, RuntimeFormatVersion, r.bootID))
 }
 
+// raiseFormatVersion keeps earlier agents out. It overwrites the file in place, which needs no free space.
+func (r *runtimeDirectory) raiseFormatVersion() error {
+	file, err := os.OpenFile(filepath.Join(r.path, "boot"), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, bootFileFormat, RuntimeFormatVersion, r.bootID)
+	return errors.Join(err, file.Close())
+}
+
 // getUptime returns the time since the kernel started, or zero if that is unknown.
 func getUptime() time.Duration {
 	var uptime unix.Timespec
@@ -50,8 +60,8 @@ func readBootID(directory string) (bootID uint64, err error) {
 	if _, err := fmt.Sscanf(string(contents), bootFileFormat, &version, &bootID); err != nil {
 		return 0, fmt.Errorf("parse %s: %w", path, err)
 	}
-	if version != RuntimeFormatVersion {
-		return 0, fmt.Errorf("it has format version %d, expected %d", version, RuntimeFormatVersion)
+	if version < 1 || version > RuntimeFormatVersion {
+		return 0, fmt.Errorf("it has format version %d, expected 1 to %d", version, RuntimeFormatVersion)
 	}
 	return bootID, nil
 }

@@ -24,6 +24,7 @@ import (
 //	pid-namespace-N        empty; N is that of the agent which has started the copies
 //	heartbeat              the monotonic time at which an agent last ran
 //	replacement.sock       the socket at which a new agent asks to replace the running one
+//	revocations            the pki.RevocationList, if it has an entry
 //	floors                 the floorTable of VMs without a record
 //	release-mark           the nodepb.ReleaseMark, if this boot has had one
 //	copies/VM-GRANT/       one copy: its assignment, its VMM's files, and for each
@@ -31,7 +32,9 @@ import (
 //
 // Nothing in it is synced. It must end together with the guests, so it has to be
 // on tmpfs: after a power loss, a record on a disk could be an old one.
-const RuntimeFormatVersion = 1
+//
+// In version 2 an assignment can have a disk's bridge slot and limits, or a VM of libvirt.
+const RuntimeFormatVersion = 2
 
 const temporarySuffix = ".new"
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/transport"
 )
 
@@ -38,7 +39,8 @@ type poll struct{ caller, method, subject, outcome string }
 // LogCall is an interceptor.
 func (a *AuditLog) LogCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	response, err := handle(ctx, request)
-	if isReadCall(info.FullMethod, request) {
+	// An exchange only passes on revocations, each of which has had its line.
+	if _, isExchange := request.(*nodepb.ExchangeRevocationsRequest); isExchange || isReadCall(info.FullMethod, request) {
 		return response, err
 	}
 	caller, _ := transport.GetPeer(ctx) // The server has authenticated it.
