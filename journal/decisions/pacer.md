@@ -57,9 +57,21 @@ The regression script has guests without channels and passed with the first row,
 
 The last rule is shipped. Bytes that wait for a slow or silent store node do not count, nothing waits while the link has been proven free within 50 ms, and a host still sends a chunk every 15 ms.
 
+## Open: reads on the destination
+
+The source cannot see the store nodes' sockets. One guest of 512 MiB moved to a host whose guests' reads filled 30% of its 1 Gbit/s, on a busy machine, one run each:
+
+| Store nodes | Channels | Request p99; maximum, ms | Over 200 ms |
+|---|---|---|---|
+| BBR | Reno, as shipped | 4,393; 4,963 | 3,886 |
+| BBR | BBR | 469; 565 | 1,073 |
+| Reno | Reno | 17; 24 | 0 |
+
+So the window is enough beside a loss-based sender. CUBIC, Linux's default, could not be selected in a namespace here. The likely fix is Reno on the store's listener, whose sockets inherit it.
+That was found too late to check against packet loss and the store's throughput, and is not shipped.
+
 ## What it costs
 
 - One `getsockopt` per chunk, and a poll every 0.5 ms while the window is full.
 - The pacer sees only its own host's sending. Several sources that send to one destination each keep their minimum.
-- It does not see disk *reads* that queue behind pre-copy on the destination's inbound link. Only the window bounds that queue, and the case is unmeasured.
 - Reno is slower than BBR on a long path that loses packets.
