@@ -251,3 +251,27 @@ func TestRestoredControllerListsUnknownSnapshotsAndDeletesNone(t *testing.T) {
 	c.requireSnapshot("data", "known", expected)
 	require.Len(t, c.listSnapshots(), 1)
 }
+
+func TestRecoveryMarksSnapshotsAsDamagedAndEndsTheChain(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	expected, basePath, path := c.importDisk("data", 2), filepath.Join(t.TempDir(), "base"), filepath.Join(t.TempDir(), "next")
+	c.RunCommand("snapshot", "create", "before", "--disk=data")
+	c.RunCommand("disk", "export", "data", basePath, "--snapshot=before")
+	c.killStores(c.stores...)
+	for _, node := range c.stores[1:] {
+		require.NoError(t, node.WipeData())
+	}
+	c.startStores(c.stores...)
+	c.WaitUntil("two replicas are lost", func() bool { return strings.Count(c.GetDisk("data").Problem, "has lost its replica") == 2 })
+	plan, err := c.Operator.RecoverDisk(t.Context(), &apiv1.RecoverDiskRequest{Name: "data"})
+	require.NoError(t, err)
+	_, err = c.Operator.RecoverDisk(t.Context(), &apiv1.RecoverDiskRequest{Name: "data", ConfirmationCode: plan.ConfirmationCode})
+	require.NoError(t, err)
+
+	require.Equal(t, apiv1.SnapshotState_SNAPSHOT_STATE_DAMAGED, c.listSnapshots()[0].State)
+	c.requireFailure("has discarded the snapshots", "disk", "clone", "data", "copy", "--snapshot=before")
+	c.RunCommand("snapshot", "create", "after", "--disk=data")
+	c.requireFailure("start with a full export", "disk", "export", "data", path, "--snapshot=after", "--since", basePath)
+	c.RunCommand("snapshot", "delete", "before")
+	c.requireSnapshot("data", "after", expected)
+}
