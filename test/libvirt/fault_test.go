@@ -4,6 +4,7 @@ package libvirt
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"os/exec"
 	"runtime"
@@ -26,11 +27,11 @@ const (
 	// phaseCopy is while QEMU sends memory. The agents' phases are: the destination's hook "prepare", its hook
 	// "started", its lease request, Commit or Running, and the guest's first step.
 	phaseCopy fault.Phase = "copy"
-	// faultDuration exceeds the deadline of the agents' exchange.
-	faultDuration = 3 * time.Second
 	// noticeDelay is how long an attempt waits in its phase for other processes to react to a fault.
 	noticeDelay = 500 * time.Millisecond
 )
+
+var faultDuration = flag.Duration("fault-duration", 3*time.Second, "time until a fault is repaired; 3s exceeds the deadline of the agents' exchange, and 18s their other timeouts")
 
 var phases = []fault.Phase{fault.PhasePrepare, fault.PhasePrecopy, phaseCopy, fault.PhasePaused, fault.PhaseCommit, fault.PhaseReplay}
 
@@ -156,7 +157,7 @@ func (d *domain) migrateWithFault(f faultCase) error {
 	}()
 	select {
 	case repair := <-repairs:
-		time.Sleep(faultDuration)
+		time.Sleep(*faultDuration)
 		repair()
 	case <-time.After(d.Timeout):
 		d.WaitForSignal("virsh has ended", ended)
