@@ -35,11 +35,11 @@ libvirt asks for the destination's lease only after the source's QEMU has report
 - **Saved images.** A stop outside an attempt drains. The agent puts a random id into the domain's metadata after each start of the vCPUs, and the controller stores it with the grant counter when the copy ends as saved. A grant number alone would accept a memory snapshot of the same boot. The price is a few milliseconds after a boot in which a save gets no valid id.
 - **Domains are counted from libvirt's pid files,** not through its API, so a dead libvirtd or a missing `--libvirt-uri` hides none. On a developer's machine with a running domain, a local cluster's drains therefore never finish.
 - **The reason of an end** comes from the hook `release`, which needs libvirt 10.5. Events would have needed a subscription that survives libvirtd's restarts.
-- **Frames** use the existing mirrors, without the pinned bridge entry, since the source's tap ends 13 ms after the resume. 100 migrations lost 0 of 31,913 datagrams, and forwarded 4,298 frames.
+- **Frames** use the existing mirrors, without the pinned bridge entry, since the source's tap ends 13 ms after the resume. 100 migrations lost 0 of 31,913 datagrams, and forwarded 4,298 frames; another 100 lost 0 of 65,521.
 
 ## What failed
 
-- Paused domains migrated at first. libvirt ends such a source without a lease request, so a dead destination agent would have lost the guest. They are now refused, and a failed attempt aborts libvirt's job. `--suspend` cannot be seen beforehand and stays a limit. A fix needs an incoming copy that survives its stream.
+- Paused domains migrated at first. libvirt ends such a source without a lease request, so a dead destination agent would have lost the guest. They are now refused, and a failed attempt aborts libvirt's job. No API shows `--suspend`, so the hook reads the job's flags from libvirt's status file. A `suspend` during a migration is safe: the destination runs. Allowing paused domains needs an incoming copy that survives its stream.
 - A refusal between the hook `prepare` and QEMU's start left QEMU retrying its socket forever, and `virsh migrate` with it. The lease server now fails the process's registration.
 - libvirt gives its taps the qdisc `noqueue`, so the mirrors' hook was missing and no frame was forwarded.
 - Every libvirt call of the tests took 1.8 s. It probed QEMU again each time, because only its probe could open `/dev/kvm`.
@@ -57,6 +57,10 @@ Fifteen migrations each under fio, as median and maximum in ms:
 | The cache, and 256 requests | 78, 95 | 137, 241 |
 
 The agents ran at normal priority: this machine refuses to raise `RLIMIT_RTPRIO` and `RLIMIT_NICE` for the unprivileged user.
+
+## Faults
+
+The 132 cases ran twice with faults of 3 s. In the second run 127 kept the guest running, and 5 lost it to a kill of the only QEMU that had its memory; its disks had every marker afterwards. The 72 cases of the agents, lease servers, hosts and the destination's libvirtd also ran with `-fault-duration 18s` and the daemons built with `-race`: every guest ran on, and no race was reported.
 
 ## Next
 

@@ -42,15 +42,16 @@ func TestVirshCommands(t *testing.T) {
 	c.setStorageLatency(200 * time.Millisecond)
 	d.startFio(2)
 
-	t.Log("suspend and resume, and a migration that ends paused")
+	t.Log("suspend and resume, and migrations that would end paused")
 	d.host.runVirsh("suspend", d.name)
 	d.host.requireVirshError("drainless", d.listMigrateArguments(d.getOtherHost().getURI())...)
 	require.Contains(t, d.waitForAttempt(apiv1.MigrationState_MIGRATION_STATE_REFUSED).Reason, "the domain is not running")
 	d.host.runVirsh("resume", d.name)
-	d.migrate("--suspend")
-	require.Equal(t, "paused", d.host.runVirsh("domstate", d.name))
+	for _, mode := range []string{"--p2p", "--undefinesource"} {
+		d.host.requireVirshError("omit --suspend", d.listMigrateArguments(d.getOtherHost().getURI(), "--suspend", mode)...)
+		d.waitForAttempt(apiv1.MigrationState_MIGRATION_STATE_REFUSED)
+	}
 	imageID := d.waitForImageID("")
-	d.host.runVirsh("resume", d.name)
 	d.waitForPass()
 
 	t.Log("a replacement of the agent")
@@ -64,13 +65,24 @@ func TestVirshCommands(t *testing.T) {
 	require.Error(t, migration.Wait())
 	d.waitForAttempt(apiv1.MigrationState_MIGRATION_STATE_REFUSED)
 
-	t.Log("a migration that would end paused, whose destination's agent dies")
-	migration = d.host.newCommand(t.Context(), append([]string{"virsh"}, d.listMigrateArguments(d.getOtherHost().getURI(), "--bandwidth=1", "--suspend")...)...)
+	t.Log("libvirt's job is aborted when the destination's agent dies")
+	migration = d.host.newCommand(t.Context(), append([]string{"virsh"}, d.listMigrateArguments(d.getOtherHost().getURI(), "--bandwidth=1")...)...)
 	c.WaitForSignal("memory is copied", d.startUntilCopy(migration))
 	d.getOtherHost().agent.Kill()
 	require.Error(t, migration.Wait())
 	require.NoError(t, d.getOtherHost().agent.Start(t.Context()))
 	d.waitForAttempt(apiv1.MigrationState_MIGRATION_STATE_REFUSED)
+
+	t.Log("suspend during a migration")
+	migration = d.host.newCommand(t.Context(), append([]string{"virsh"}, d.listMigrateArguments(d.getOtherHost().getURI(), "--bandwidth=1")...)...)
+	c.WaitForSignal("memory is copied", d.startUntilCopy(migration))
+	d.host.runVirsh("suspend", d.name)
+	d.host.runVirsh("migrate-setspeed", d.name, "10000")
+	require.NoError(t, migration.Wait())
+	d.host = d.getOtherHost()
+	d.waitForAttempt(apiv1.MigrationState_MIGRATION_STATE_COMPLETED)
+	require.Equal(t, "running", d.host.runVirsh("domstate", d.name))
+	d.waitForPass()
 
 	t.Log("managedsave with pending requests")
 	d.waitForImageID(imageID)

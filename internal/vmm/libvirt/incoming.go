@@ -27,7 +27,7 @@ const (
 const (
 	// stepTimeout is how long an answer is withheld. The source then repeats the step.
 	stepTimeout = 100 * time.Millisecond
-	// The domain's state is polled at arrivalInterval, and directly after the grant at firstStepInterval.
+	// After the grant, the domain's state is polled at an interval that grows from firstStepInterval to arrivalInterval.
 	arrivalInterval   = 20 * time.Millisecond
 	firstStepInterval = time.Millisecond
 )
@@ -40,7 +40,7 @@ type loadReport struct {
 
 // isLoaded needs the mutex. It reports whether libvirt has found the migration complete on both hosts.
 func (i *instance) isLoaded() bool {
-	return i.mayReceive && (i.saved.Gate.HasRequest() || i.saved.HasStarted) && !i.hasProcessExited
+	return i.mayReceive && i.saved.Gate.HasRequest() && !i.hasProcessExited
 }
 
 // LoadChunk implements vmm.Migrator.
@@ -86,7 +86,7 @@ func (i *instance) FinishIncoming(context.Context) (err error) {
 	return err
 }
 
-// watchIncoming returns once libvirt has finished the migration. It does so without a lease for a domain that stays paused.
+// watchIncoming returns once libvirt has finished the migration.
 func (i *instance) watchIncoming() {
 	for i.useDomain(i.ctx, i.waitForArrival) != nil {
 		if clock.Sleep(i.ctx, arrivalInterval) != nil {
@@ -100,26 +100,19 @@ func (i *instance) watchIncoming() {
 }
 
 func (i *instance) waitForArrival(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
-	for interval := firstStepInterval; i.ctx.Err() == nil; interval = min(interval+firstStepInterval/4, arrivalInterval) {
-		state, reason, err := client.DomainGetState(domain, 0)
-		var hasGranted, isCurrent bool
-		i.driver.read(func() { hasGranted, isCurrent = i.saved.Gate.HasGranted, !i.hasProcessExited })
-		switch state, reason := golibvirt.DomainState(state), golibvirt.DomainPausedReason(reason); {
-		case err != nil:
+	for interval := firstStepInterval; ; interval = min(interval+firstStepInterval/4, arrivalInterval) {
+		// After the exit, the domain's state may be that of a later process.
+		if err := i.driver.waitUntil(i.ctx, func() bool { return i.saved.Gate.HasGranted && !i.hasProcessExited }); err != nil {
 			return err
-		case !isCurrent:
-			<-i.ctx.Done() // The state may be that of a later process.
-		case state == golibvirt.DomainPaused && reason == golibvirt.DomainPausedUser,
-			hasGranted && (state == golibvirt.DomainRunning || state == golibvirt.DomainPmsuspended || state == golibvirt.DomainCrashed):
-			return nil
-		case hasGranted:
-			_ = clock.Sleep(i.ctx, interval) // The loop's condition has its error.
-		default:
-			ctx, cancel := context.WithTimeout(i.ctx, arrivalInterval)
-			_ = i.driver.waitUntil(ctx, func() bool { return i.saved.Gate.HasGranted }) // The next poll follows either way.
-			cancel()
-			interval = firstStepInterval
+		}
+		state, reason, err := client.DomainGetState(domain, 0)
+		switch state := golibvirt.DomainState(state); {
+		case err != nil, state == golibvirt.DomainRunning, state == golibvirt.DomainPmsuspended, state == golibvirt.DomainCrashed,
+			state == golibvirt.DomainPaused && golibvirt.DomainPausedReason(reason) == golibvirt.DomainPausedUser:
+			return err
+		}
+		if err := clock.Sleep(i.ctx, interval); err != nil {
+			return err
 		}
 	}
-	return i.ctx.Err()
 }

@@ -85,8 +85,7 @@ func (i *instance) useDomain(ctx context.Context, use func(*golibvirt.Libvirt, g
 	return daemon.Use(ctx, func(client *golibvirt.Libvirt) error { return use(client, domain) })
 }
 
-// watchProcess reports the exit of a migrated source only after its attempt. libvirt ends the
-// source of a paused domain without a lease request, so the handoff may still be ahead.
+// watchProcess reports the exit once libvirt has given its reason.
 func (i *instance) watchProcess(pidfd *os.File) {
 	defer pidfd.Close()
 	defer context.AfterFunc(i.ctx, func() { pidfd.Close() })()
@@ -101,7 +100,6 @@ func (i *instance) watchProcess(pidfd *os.File) {
 	ctx, cancel := context.WithTimeout(i.ctx, releaseTimeout)
 	defer cancel()
 	_ = d.waitUntil(ctx, func() bool { return i.endReason != "" || i.isDestroyed }) // The reason is then unknown.
-	_ = d.waitUntil(i.ctx, func() bool { return i.endReason != reasonMigrated || !i.isMigrating || i.isDestroyed })
 	d.update(func() { i.markExited(i.endReason) })
 }
 
@@ -151,7 +149,7 @@ func (i *instance) Resume(ctx context.Context) (err error) {
 			return false
 		case i.hasExited:
 			err = vmm.ErrNotRunning
-		case i.saved.Gate.HasGranted || i.saved.IsIncoming:
+		case i.saved.Gate.HasGranted:
 			i.requestMaintenance()
 		}
 		return true
@@ -161,7 +159,7 @@ func (i *instance) Resume(ctx context.Context) (err error) {
 
 // ForbidFirstStep implements vmm.Process.
 func (i *instance) ForbidFirstStep() (isForbidden bool) {
-	i.driver.update(func() { isForbidden = !i.saved.HasStarted && i.saved.Gate.ForbidFirstStep() })
+	i.driver.update(func() { isForbidden = i.saved.Gate.ForbidFirstStep() })
 	return isForbidden
 }
 

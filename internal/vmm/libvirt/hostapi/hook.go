@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"drainless/internal/vmm/libvirt/daemon"
 	"drainless/internal/vmm/libvirt/domainxml"
 )
 
@@ -24,6 +25,7 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 		return nil
 	}
 	var identity struct {
+		Name string    `xml:"name"`
 		UUID uuid.UUID `xml:"uuid"`
 	}
 	if err := xml.Unmarshal([]byte(domainXML), &identity); err != nil {
@@ -38,10 +40,15 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 	} else if err != nil {
 		return err
 	}
-	if operation == Prepare {
-		if err := os.WriteFile(markerPath, nil, 0o600); err != nil {
-			return err
-		}
+	var err error
+	switch operation {
+	case Prepare:
+		err = os.WriteFile(markerPath, nil, 0o600)
+	case Started:
+		err = daemon.CheckArrival(daemon.StateDirectory, identity.Name)
+	}
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
