@@ -37,3 +37,7 @@ An attempt counts against the pause budget if it stops its guest for more than `
 ## A wrong guess
 
 The first test of throttling used a guest of 8 MiB, which was never throttled. Its I/O buffers took three quarters of its memory, and the rest fitted the pause.
+
+## The tests on e5a5bb6
+
+`TestSlowRequestsInPrecopyHaltAWave` and `TestHeavyThrottlingHaltsAWave`, copied into that release's `test/ownership`, both fail there: the wave reports its host safe within budgets of 0.
