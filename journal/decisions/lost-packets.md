@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Loss probes](network-pauses.md) repair one lost segment of a pause. If Commit and its first retransmission were both lost, the pause was still 229 ms. With one store node down and 1% loss, 0.3% of the requests took over 200 ms, because each needed both remaining replicas.
+[Loss probes](network-pauses.md) repair one lost segment of a pause. If Commit and its first retransmission were both lost, the pause was still 229 ms. With one store node down and 1% loss, 0.3 to 1.4% of the requests took over 200 ms, because each needed both remaining replicas. The roofline is one more round trip after the loss is known, so the time is all detection.
 
 ## Options
 
@@ -11,8 +11,30 @@
 | `TCP_RTO_MIN_US` and `TCP_DELACK_MAX_US` of 20 ms | It worked in a prototype, and covers every message. It needs Linux 6.15, which most hosts lack. |
 | More probes on the same connection | Not built. The existing ones did not repair the second loss, probably because the congestion window then admits no new segment. |
 | Repeating on a new connection | The handshake takes CPU time inside a storm's pauses, and a lost SYN costs 1 s. |
-| **Repeating on a second connection that is already open** | Chosen. It needs no kernel feature and no protocol change, so e5a5bb6 answers it. |
+| Repeating every overdue store request on a second connection | Not built. It doubles the load of a store that is only slow. |
+| **Repeating on a second connection that is already open, for the store only after evidence of a loss** | Chosen. It needs no kernel feature and no protocol change, so e5a5bb6 answers it. |
 
-The options were not timed side by side.
+The socket options and the second connection were not timed side by side.
 
-An attempt opens its standby connection once the destination has launched, for one more TLS handshake. Only Commit is repeated, after 25 ms: an earlier loss ends in a rollback at the pause's deadline.
+**Commit.** An attempt opens its standby connection once the destination has launched. Only Commit is repeated, after 25 ms: an earlier loss ends in a rollback at the pause's deadline.
+
+**Store requests.** The session notices a request that lacks its quorum beyond the lowest recent latency. Its link pings the silent connection, which alone repairs most tail losses, and 20 ms later the other one. Only if the later ping is answered first does the request move. A slow disk answers both pings and a starved node neither. The bulk connection is the other one, so it now opens with the link. The simulation already duplicates and reorders messages, which is all that a repetition adds.
+
+## Results
+
+Each daemon had its own network namespace behind a router that dropped packets, with BBR and no socket option. Single runs on a busy machine; times in ms.
+
+| Case | Before | After |
+|---|---|---|
+| Commit lost twice, pause p99 | 224 | 27 |
+| One store node down and 1% loss, requests over 200 ms | 467 of 33,230 | 0 of 35,079; the longest took 97 |
+| 1% loss on every link, paced handoffs | | 4,641 pauses in four runs: p99 11, longest 81 |
+
+## What failed
+
+- **The standby connection was never used at first.** Commit normally leaves as the answer to Loaded, on another path than the one that armed the repetition, and the unit test called the unused path. Both now go through `sendMessage`. Only the script with real packet loss showed it.
+- The three paced runs of 200 s on the busy machine had 3%, 10% and 0.25% of their requests over 200 ms. The last had disks an eighth as large, in the same 8 GiB of tmpfs. A run of 45 s on idle cores had none of 142,605. A full store and a load of 60 are the suspects, but no run without loss was made beside them.
+
+## Cost
+
+A host that was never a destination now has two connections per store node too. A busy host has up to 50 more timer ticks a second. Fences and registrations are not repeated, so a loss can still delay the report that a disk is held.
