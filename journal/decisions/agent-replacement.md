@@ -27,7 +27,16 @@ A VM in a handoff passes no connection, and is adopted as after a crash. So no n
 
 ## Figures
 
-See below.
+The longest request that fio saw in any of 15 TCG guests, with 120 requests a second each, on 8 cores of a machine whose other cores were overloaded. Times are in ms, three runs each.
+
+| Step | No action | Replacement | SIGKILL |
+|---|---|---|---|
+| The handover, with the test build of the daemons | 9, 8, 36 | 34, 25, 27 | 167, 121, 119 |
+| QEMU reconnects every 10 ms instead of 50, the descriptor table grows before the `exec`, and the production build | 6, 5, 5 | 32, 37, 24 | 78, 71, 90 |
+| Two copies are probed at once, a collection precedes Ready, and the monitor commands wait for 100 ms | 7, 6, 17 | 17, 24, 25 | |
+
+The changes within one row were not measured separately, except the descriptor table: a start took 28 ms instead of 44. The last row has disks of 4 TiB.
+From the first passed socket to the last started device, the new agent takes 5 to 8 ms for 30 disks.
 
 The first harness signalled fio and polled for its output inside each guest. With one vCPU that alone gave maxima of 85 to 111 ms without any replacement.
 At 500 requests a second, 15 TCG guests saturate 8 cores, and the same control gave 44 to 141 ms.

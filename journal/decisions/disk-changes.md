@@ -13,6 +13,9 @@ The size must survive a restore of the controllers, or a guest would boot with l
 The record's size is the minimum over the segments, so a growth is whole or invisible. The layout keeps the size of the creation, and a contiguous disk wraps around like a striped one.
 The planned extension of the last segment would have put all further data on three nodes. A disk never gets more segments, so one that was created tiny stays on few nodes.
 
+A resize of a 4 TiB disk took 58 to 92 ms with the start of the command, and no request of 15 guests took over 9 ms meanwhile.
+The simulation does not resize, so a growth beside a learner has only been reasoned about.
+
 The host is told only outside an attempt, because QEMU accepts a smaller destination.
 
 ## Limits
