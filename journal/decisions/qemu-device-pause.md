@@ -50,3 +50,16 @@ Fitted to those pauses and to idle KVM guests in their firmware: 6 ms, 0.33 ms p
 
 A VM just under the bound can still miss its deadline on a busy host. If its estimate exceeds half of the bound, its second miss is permanent and names the remedy.
 The first is not, because a frozen destination looks the same.
+
+## The testers' scripts
+
+One run each, on 8 idle cores unless stated:
+
+| Script | QEMU | Result |
+|---|---|---|
+| `kvm-vcpus-exceed-max-pause` (224 vCPUs) | 7.2 | Passes: refused before any pause. |
+| `many-disks-long-pause` | 7.2 | Passes: 8 of 8 completed, in 69 to 86 ms. |
+| `many-vcpus-drain-never-ends` | 11.1, at a load average of 113 | Passes: the first attempt completed, in 94 ms. |
+| The same | 7.2 | **Fails**: two rollbacks of 277 and 270 ms, and then the drain stops with the remedy. |
+
+The last two differ only in QEMU, so about 180 ms are 7.2's own. The estimate ignores the version, since hosts refuse 7.2 by default.

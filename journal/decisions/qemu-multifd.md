@@ -58,6 +58,11 @@ Before 9.2 even a pre-copy must not fail, so those versions keep the FIFO, as do
 An empty guest was no faster, so the discard was the limit: Go's poller woke a thread for every 32 KiB. With `poll` on the reader's own thread, on a machine with a load
 of 75, an empty guest went from 1.4 to 1.6 GiB/s to 1.8 to 2.1, and the source agent from 0.62 to 0.50.
 
+That change and 8 multifd channels were **not** measured on 32 idle cores. Huge pages were not measured apart from multifd.
+The launch adds 0.26 s to each attempt, so an 8 GiB guest needs a first round of 6.3 GiB/s for 5.2 in all.
+
+Next, if the discard is still the limit: larger buffers for QEMU's sockets, and a `Sender.Send` that keeps running while pages are named, instead of one call per batch.
+
 ## Costs
 
 - Each outgoing migration has one more process, and up to 70 more descriptors.

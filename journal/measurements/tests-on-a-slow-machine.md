@@ -14,3 +14,11 @@
 A second reader (a model) found a mutation that each of the first two had stopped catching. They now also check a deadline, and write during pre-copy.
 
 The product's timeouts are unchanged, so a machine that starves a daemon for several seconds can still fail a test.
+
+## Two tests of QEMU
+
+`TestGuestThatOutrunsTheLinkIsThrottled` required a throttle at a fixed 64 MiB/s. On two contended cores its guest needed only 40%, so a slower one converges by itself, which is correct.
+The test now halves the link's rate until a migration is throttled, and every migration must still complete.
+
+The one timeout of `TestUEFIVariablesThatAreWrittenInPrecopyMove` did not recur in nine runs at load averages of 50 to 100. Its reboot is a suspect: slow migrations
+let the guest write up to 1,500 variables, and a reboot with about 700 took 10 to 17 s. The test is unchanged.
