@@ -69,6 +69,16 @@ func (l *Leader) checkCertificate(node pki.Identity, certificate pki.Certificate
 	return err
 }
 
+// enforceRevocation precedes the answer to a call that has revoked certificates of identity. So every
+// later connection is refused with the cause, instead of being accepted and closed at the next tick.
+func (s *Service) enforceRevocation(identity pki.Identity) {
+	if l := s.Elected.Load(); l != nil && l.sharing != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.sharing.publishEntries([]pki.RevocationEntry{l.revocations.GetEntry(identity)})
+	}
+}
+
 // RevokeCertificates implements apiv1.OperatorServiceServer.
 func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeCertificatesRequest) (*apiv1.RevokeCertificatesResponse, error) {
 	now := time.Now()
@@ -87,8 +97,8 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 		c.Machines.GetRevocations().AddEntry(entry)
 		return &apiv1.RevokeCertificatesResponse{}, nil
 	})
-	if l := s.Elected.Load(); err == nil && l != nil && l.sharing != nil {
-		l.sharing.publishEntries([]pki.RevocationEntry{entry})
+	if err == nil {
+		s.enforceRevocation(entry.Identity)
 	}
 	// A certificate that is issued after the answer must be valid.
 	return response, cmp.Or(err, clock.Sleep(ctx, time.Until(time.Unix(entry.Revocation.MinNotBeforeUnix, 0))))

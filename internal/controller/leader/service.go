@@ -151,7 +151,11 @@ func (s *Service) ConfirmHostDown(ctx context.Context, request *apiv1.ConfirmHos
 }
 
 func (s *Service) RemoveHost(ctx context.Context, request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {
-	return serveCall(ctx, s, request, callOptions{}, (*core.Core).RemoveHost)
+	response, err := serveCall(ctx, s, request, callOptions{}, (*core.Core).RemoveHost)
+	if err == nil {
+		s.enforceRevocation(pki.Identity{Role: pki.RoleHost, Name: request.Name})
+	}
+	return response, err
 }
 
 // ApproveHosts implements apiv1.OperatorServiceServer.

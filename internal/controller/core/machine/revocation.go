@@ -51,6 +51,11 @@ func (r *Revocations) AddEntry(entry pki.RevocationEntry) {
 	r.group.Create(&record.Revocation{Role: string(identity.Role), Name: identity.Name, MinNotBeforeUnix: merged.MinNotBeforeUnix, SerialNumbers: merged.SerialNumbers})
 }
 
+// GetEntry returns everything that is revoked of identity.
+func (r *Revocations) GetEntry(identity pki.Identity) pki.RevocationEntry {
+	return pki.RevocationEntry{Identity: identity, Revocation: r.byIdentity[identity]}
+}
+
 // ListEntries returns all revocations, in no order.
 func (r *Revocations) ListEntries() (entries []pki.RevocationEntry) {
 	for identity, revocation := range r.byIdentity {
