@@ -178,6 +178,12 @@ commits, the roofline is about 250 µs.
 
 So the light load costs 331 µs instead of 367: the store gained a fifth, and the host nothing that exceeds the noise.
 
+The single runs at peak load overstate their gains, probably because the machine's other vCPUs were busier during the "before" runs. Alternating with e5a5bb6 on those 8 vCPUs, all changes gave 142,000, 137,000 and
+134,000 writes against 133,000, 142,000 and 136,000, and 330,000, 314,000 and 304,000 reads against 303,000, 312,000 and 299,000. So **the compaction change has no established gain in throughput.** On 32 vCPUs, all changes gain 7% for
+writes and 11% for reads (docs/performance.md), and the governor is probably most of that.
+
+- **The governor slowed small writes beside large ones**, as it once did on hosts: in `noisy-neighbour.yaml` the commit logs' p50 went from 8.8, 10.2 and 8.2 ms to 13.5, 11.4 and 10.8. A connection with a stream of large
+  requests now reserves every processor: 9.1, 9.6 and 9.1 ms, against 9.5, 9.0 and 9.1 without a governor. One write at a time on the shared disk took 0.59, 0.47 and 0.44 ms with it, and 0.61, 0.53 and 0.49 without.
 - **A fixed watermark delay of 1 s** failed 11 scripts of `storetest`, which expect an idle disk to settle in 100 ms. So does an operator. A burst of four keeps that, and only a disk that is often idle waits up to 1 s. Its
   unsettled writes, which a recovery rewrites, are then those of up to a second.
 - **The governor** would give a replay one processor for up to 100 ms, so 48 requests in one read of a socket raise the count at once. It starts after the log has been opened, which uses every processor.
@@ -193,7 +199,7 @@ So the light load costs 331 µs instead of 367: the store gained a fifth, and th
 | No `read` that returns EAGAIN | 3%. Go's poller clears its readiness before each read, so the call cannot be skipped. |
 
 **400,000 writes and 900,000 reads a second are out of this design's reach on 32 vCPUs.** They allow 80 and 35 µs with every vCPU busy, and a closed loop of 1,024 requests keeps about 20 busy.
-There (AMD EPYC) a write cost 86 µs and a read 39, at 215,000 and 528,000 a second; without either governor, 107 and 46, at 185,000 and 415,000. On 8 vCPUs they cost 53 and 23, so the rest is
+There (AMD EPYC) a write cost 86 µs and a read 39, at 215,000 and 528,000 a second; without either governor, 107 and 46, at 185,000 and 415,000. On 8 vCPUs of the Xeon they cost 53 and 23, so the rest is probably
 memory that moves between caches. Of those 53, AES-GCM is 9, the sockets' copies about 9, tmpfs about 8, and checksums 3. Kernel TLS has VAES and saves two copies, and is the largest step left.
 
 A first run on a new VM measures its hypervisor: commits that touched new memory gave 81,000 writes a second. Write the memory once beforehand.
