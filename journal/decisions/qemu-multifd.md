@@ -39,6 +39,8 @@ While `query-migrate` shows more than the sockets can buffer, that difference is
 - Zero page detection is off. With it a socket buffer holds 45 MiB of pages, and the bound would be useless. An idle guest thus costs the source as much as a full one in QEMU, and nothing on the link.
 - `avail-switchover-bandwidth` fixes QEMU's threshold at 256 KiB per millisecond of `downtime-limit`. Its own estimate would be the rate of the discard.
 - **A hang in the first version:** device pages were taken only near the end of a round. OVMF's 4 MiB exceed that margin, so QEMU and the agent waited for each other.
+- **A wrong round in the first version:** a sync between the check of the pass and `query-migrate` let one round send the next pass too. It then ended with almost nothing
+  left, so the policy raised the threshold instead of throttling. In N10's script 3 of 6 attempts rolled back with 17 to 65 MB in the pause, and the script still passed. A throttle of 0% gave it away.
 
 ## An agent's death
 

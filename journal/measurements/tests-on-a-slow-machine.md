@@ -20,5 +20,5 @@ The product's timeouts are unchanged, so a machine that starves a daemon for sev
 `TestGuestThatOutrunsTheLinkIsThrottled` required a throttle at a fixed 64 MiB/s. On two contended cores its guest needed only 40%, so a slower one converges by itself, which is correct.
 The test now halves the link's rate until a migration is throttled, and every migration must still complete.
 
-The one timeout of `TestUEFIVariablesThatAreWrittenInPrecopyMove` did not recur in nine runs at load averages of 50 to 100. Its reboot is a suspect: slow migrations
+The one timeout of `TestUEFIVariablesThatAreWrittenInPrecopyMove` did not recur in seven runs at load averages of 50 to 100. Its reboot is a suspect: slow migrations
 let the guest write up to 1,500 variables, and a reboot with about 700 took 10 to 17 s. The test is unchanged.

@@ -222,13 +222,13 @@ func (o *outgoing) copyRound(ctx context.Context, c *pageCopy, startPass uint64)
 		if err != nil {
 			return err
 		}
-		status, pass, changed := o.instance.migration.getState()
-		if isFinalStatus(status) || pass > startPass || o.isPaused() {
-			return nil
-		}
 		freeCount, err := o.countFreePages(ctx, c)
+		// The reply follows the event of any sync that it includes. A round that went on
+		// into the next pass would end with few pages left, and so seem to have converged.
+		status, pass, changed := o.instance.migration.getState()
 		switch {
-		case err != nil:
+		case err != nil, isFinalStatus(status), pass > startPass, o.isPaused():
+			return err
 		case freeCount > 0:
 			err = c.stream.SendBulk(func() error { return o.copyBulk(ctx, c, sentCount, freeCount) })
 		default:
