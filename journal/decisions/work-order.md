@@ -75,7 +75,7 @@ In ms, for the mixed storm's guests with almost no load, at a quarter on 8 cores
 
 ## What remains
 
-- **`storm-large-disks.yaml` needs three undisturbed runs of today's code.** It passed once. The three later runs failed with 20% of vCPU wait, which was not told apart from a regression. Write the machine's memory first: with fresh pages it had 275 requests over 200 ms, and the mixed storm collapsed.
+- **`storm-large-disks.yaml` has little slack.** It passed all four runs on quiet machines, with a longest request of 110 to 166 ms, and failed three with 20% of vCPU wait. Write the machine's memory first: with fresh pages it had 275 requests over 200 ms, and the mixed storm collapsed.
 - **The mixed wave** needs about 170 CPU seconds and has 3.5 spare cores. 15 s needs 11, so the load must become a quarter cheaper. A small program for the sandbox's setup would save about 15 CPU seconds.
 - **The stall of `host-full-queues.yaml`** comes one storage latency after the pause. The first replay fences the source, while the youngest requests, which nothing forwards, are last in the replay. Sending a replay youngest first should close that gap, but delays the oldest requests if the source dies. Not built.
 - **`storm-full.yaml`** rolls back because State waits over 80 ms for a CPU. At a quarter on 8 cores, with disks of 1 TiB, a store node down and the leader killed, it was valid with a pause p99 of 54.
