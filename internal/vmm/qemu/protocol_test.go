@@ -23,6 +23,7 @@ import (
 type scriptedQEMU struct {
 	mutex            sync.Mutex
 	status, runState string
+	remainingBytes   uint64
 	// changes has the commands that are not queries.
 	changes []string
 	// exitOutput, if not nil, is what QEMU writes at its next command before it exits.
@@ -65,7 +66,7 @@ func (q *scriptedQEMU) runCommand(command string) any {
 	case "query-status":
 		return object{"status": q.runState}
 	case "query-migrate":
-		return object{"status": q.status}
+		return object{"status": q.status, "ram": object{"remaining": q.remainingBytes}}
 	case "query-chardev":
 		return []object{}
 	case "migrate_cancel":
