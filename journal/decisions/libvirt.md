@@ -56,11 +56,13 @@ Fifteen migrations each under fio, as median and maximum in ms:
 | Also a limit of 2 ms | 81, 101 | 135, 161 |
 | The cache, and 256 requests | 78, 95 | 137, 241 |
 
+The final figures in docs/libvirt.md use the benchmark's disk load instead. Its three runs of one build had a p99 of 142, 93 and 119 ms, so the other cores' load matters more than any of these options. No run on 32 idle cores was made: do that first.
+
 The agents ran at normal priority: this machine refuses to raise `RLIMIT_RTPRIO` and `RLIMIT_NICE` for the unprivileged user.
 
 ## Faults
 
-The 132 cases ran twice with faults of 3 s. In the second run 127 kept the guest running, and 5 lost it to a kill of the only QEMU that had its memory; its disks had every marker afterwards. The 72 cases of the agents, lease servers, hosts and the destination's libvirtd also ran with `-fault-duration 18s` and the daemons built with `-race`: every guest ran on, and no race was reported.
+The 132 cases ran three times with faults of 3 s. In the last run 127 kept the guest running, and 5 lost it to a kill of the only QEMU that had its memory; its disks had every marker afterwards. The 72 cases of the agents, lease servers, hosts and the destination's libvirtd also ran with `-fault-duration 18s` and the daemons built with `-race`: every guest ran on, and no race was reported.
 
 ## Next
 
