@@ -85,11 +85,13 @@ func TestNodesThatAre60PercentFullUpgradeInPlaceAndTakeOverwrites(t *testing.T) 
 	// Without a free file, the release may refuse repair for as long as the load lasts, so the store nodes go first.
 	for _, node := range stores {
 		before := c.GetStore(node)
-		require.GreaterOrEqual(t, before.UsedBytes, vmCount*diskMiB<<20)
 		startTime := time.Now()
 		require.NoError(t, node.Restart(t.Context(), c.current))
 		c.WaitUntil(node.Name+" has removed the files that it does not need", func() bool { return getUsedPercent(t, node) < 90 })
-		c.WaitUntil(node.Name+" is connected", func() bool { return c.GetStore(node).State == apiv1.StoreState_STORE_STATE_CONNECTED })
+		c.WaitUntil(node.Name+" is connected and reports all of the data", func() bool {
+			store := c.GetStore(node)
+			return store.State == apiv1.StoreState_STORE_STATE_CONNECTED && store.UsedBytes >= vmCount*diskMiB<<20
+		})
 		require.Equal(t, before.Incarnation, c.GetStore(node).Incarnation, "%s has not kept its data", node.Name)
 		c.WaitForRequests(vmNames[0], 100)
 		t.Logf("%s is upgraded after %s", node.Name, time.Since(startTime))
