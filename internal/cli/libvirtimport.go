@@ -33,6 +33,9 @@ func newLibvirtImportCommand() *cobra.Command {
 		if err != nil {
 			return NewUsageError(err)
 		}
+		if err := conversion.CheckNoManagedSave(domainxml.SaveDirectory); err != nil {
+			return err
+		}
 		spec.Name, spec.MemoryBytes, spec.VcpuCount = arguments[0], conversion.MemoryBytes, conversion.VCPUCount
 		for _, image := range conversion.Images {
 			disk := proto.CloneOf(queues)

@@ -45,6 +45,8 @@ libvirt asks for the destination's lease only after the source's QEMU has report
 - Every libvirt call of the tests took 1.8 s. It probed QEMU again each time, because only its probe could open `/dev/kvm`.
 - The first measurements used fio, whose passes restart: 16 of 100 migrations carried nothing, and its start-up under TCG took 6 of about 80 echoes past 200 ms.
 
+A tester who had not written the code found five more. A domain named `driver` was not counted. The import ignored `<backingStore>`, dropped `<blockio>` and accepted a domain with a managed save; it now refuses those. **Still open:** `virsh restore --xml` replaces the XML before the hook sees it, so the current id lets an older image through. The id would have to be in the migration stream, or the hook would have to read the image's own header.
+
 ## Options for the gap
 
 Fifteen migrations each under fio, as median and maximum in ms:

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -21,9 +22,10 @@ func ListDomains(stateDirectory string) (names []string, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
+	// driver.pid is the file of the daemon itself, unless a domain has that name.
+	hasDriverDomain := slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == "driver.xml" })
 	for _, entry := range entries {
-		// The file of the daemon itself is driver.pid.
-		if name, isPIDFile := strings.CutSuffix(entry.Name(), ".pid"); isPIDFile && name != "driver" && mayHaveProcess(filepath.Join(stateDirectory, entry.Name())) {
+		if name, isPIDFile := strings.CutSuffix(entry.Name(), ".pid"); isPIDFile && (name != "driver" || hasDriverDomain) && mayHaveProcess(filepath.Join(stateDirectory, entry.Name())) {
 			names = append(names, name)
 		}
 	}

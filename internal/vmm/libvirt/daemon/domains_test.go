@@ -23,6 +23,11 @@ func TestListDomainsCountsEveryFileThatMayHaveAProcess(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"live", "starting"}, names)
 
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "driver.xml"), nil, 0o600))
+	names, err = ListDomains(directory)
+	require.NoError(t, err)
+	require.Equal(t, []string{"driver", "live", "starting"}, names)
+
 	_, err = ListDomains(filepath.Join(directory, "live.xml"))
 	require.Error(t, err)
 }

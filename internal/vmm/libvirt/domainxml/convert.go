@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"libvirt.org/go/libvirtxml"
 
 	apiv1 "drainless/api/v1"
 )
+
+// SaveDirectory has the images of `virsh managedsave`.
+const SaveDirectory = "/var/lib/libvirt/qemu/save"
 
 // Image is a disk of a domain that becomes a disk of its VM.
 type Image struct {
@@ -60,6 +65,14 @@ func NewConversion(text string) (*Conversion, error) {
 	return c, nil
 }
 
+// CheckNoManagedSave looks in libvirt's saveDirectory. The next start would restore such an image with its own XML, and so use the old disks.
+func (c *Conversion) CheckNoManagedSave(saveDirectory string) error {
+	if _, err := os.Stat(filepath.Join(saveDirectory, c.domain.Name+".save")); err == nil {
+		return fmt.Errorf("domain %.100q has a managed save; start it and shut it down first", c.domain.Name)
+	}
+	return nil
+}
+
 func describeImage(disk libvirtxml.DomainDisk) (image Image, err error) {
 	target, source := cmp.Or(disk.Target, &libvirtxml.DomainDiskTarget{}), cmp.Or(disk.Source, &libvirtxml.DomainDiskSource{})
 	image = Image{TargetName: target.Dev, IsRaw: disk.Driver == nil || cmp.Or(disk.Driver.Type, "raw") == "raw"}
@@ -68,6 +81,10 @@ func describeImage(disk libvirtxml.DomainDisk) (image Image, err error) {
 		err = fmt.Errorf("disk %.100q has the bus %.100q, expected virtio; change that and boot the guest once first", target.Dev, target.Bus)
 	case disk.Encryption != nil || source.Encryption != nil || source.Slices != nil:
 		err = fmt.Errorf("disk %.100q is encrypted or a slice; convert it with qemu-img first", target.Dev)
+	case !image.IsRaw && (disk.BackingStore != nil || source.DataStore != nil):
+		err = fmt.Errorf("disk %.100q has a <backingStore> or <dataStore>, and an import follows only the image's header; remove the element if 'qemu-img info --backing-chain' shows the same files, and otherwise run 'virsh blockpull' first", target.Dev)
+	case disk.BlockIO != nil:
+		err = fmt.Errorf("disk %.100q has a <blockio>, and a drainless disk has logical blocks of 512 bytes; remove the element if the guest works with those", target.Dev)
 	case source.File != nil:
 		image.Path = source.File.File
 	case source.Block != nil:

@@ -1,6 +1,8 @@
 package domainxml
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -71,6 +73,10 @@ func TestConversionReplacesOnlyPrivateWritableDisks(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []Image{{Path: "/a.qcow2", TargetName: "vda", index: 1}, {Path: "/dev/b", TargetName: "vdc", IsRaw: true, index: 3}}, conversion.Images)
 	require.EqualValues(t, 3, conversion.VCPUCount)
+	saveDirectory := t.TempDir()
+	require.NoError(t, conversion.CheckNoManagedSave(saveDirectory))
+	require.NoError(t, os.WriteFile(filepath.Join(saveDirectory, "a&b.save"), nil, 0o600))
+	require.ErrorContains(t, conversion.CheckNoManagedSave(saveDirectory), "has a managed save")
 	converted, err := conversion.FormatDomain(testSpec)
 	require.NoError(t, err)
 	require.NoError(t, checkDomain(converted))
@@ -81,6 +87,8 @@ func TestConversionReplacesOnlyPrivateWritableDisks(t *testing.T) {
 		"already has":    converted,
 		"running domain": strings.Replace(text, "<domain", `<domain id="1"`, 1),
 		"has the bus":    strings.Replace(text, `bus="virtio"`, `bus="scsi"`, 1),
+		"<backingStore>": strings.Replace(text, `<boot order="1"/>`, `<backingStore type="file"><source file="/base"/></backingStore>`, 1),
+		"<blockio>":      strings.Replace(text, `<boot order="1"/>`, `<blockio logical_block_size="4096"/>`, 1),
 		"is encrypted":   strings.Replace(text, `<boot order="1"/>`, `<encryption format="luks"/>`, 1),
 	} {
 		_, err := NewConversion(refused)
