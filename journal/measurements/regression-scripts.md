@@ -1,0 +1,28 @@
+# The regression scripts, the audits and the long simulation
+
+## The 127 scripts of earlier bugs
+
+They ran at commit 2201530, five at a time on a busy machine. Those that were repeated ran at 43ca5f6.
+
+| Result | Count | Scripts |
+|---|---|---|
+| Pass unchanged | 101 | One of them after `sfdisk` was installed. `uefi-variables-stop-every-leader` had timed out once at a load of 130, and passed twice here. |
+| Pass with the operator's new step | 20 | [Witnessed records](../decisions/witnessed-records.md#regression-scripts) lists them |
+| Pass with a larger disk | 1 | `learner-skips-wait-for-intact-voter`, on the same page |
+| Known exceptions | 5 | The four about many queues and vCPUs, which ran before the pause was shortened, and `discarded-copy-drops-positions`, whose new failure revealed [a crash](../bugs/agent/queue-depth-one-crashes-agent.md) |
+
+The scripts for a lost uplink, the spanning tree, a recreated bridge, incompatible hosts and YAML merge keys pass. So does `make demo`.
+
+## The audits
+
+The seeded nemesis with its own checker passed seeds 7301 and 7303 to 7305, and 7311 and 7312 as rolling upgrades from e5a5bb6. Seed 7302 restores a backup.
+It needs the confirmation, and then reports one VM as stuck, because that VM is `unknown` and the nemesis starts only `lost` and `stopped` ones. It found no other violation.
+
+`tools/audit/run session` failed on e5a5bb6 too: it stopped the store nodes for over a second before the pause, which the destination rightly refuses. It now lets them answer until the pause has begun, and passes, as do `recovery` and `waves`.
+
+## The simulation
+
+| Commit | First seed | Handoffs | Result |
+|---|---|---|---|
+| 2201530 | 930000000 | 2,000,164 | One VM was [shown as running](../decisions/true-vm-states.md#a-released-source-that-is-the-owner-again) without a guest |
+| 1d79a5b | 940000000 | 2,065,846 | Two rebalances [never started](../bugs/store/dropped-election-blocks-rebalance.md) |
