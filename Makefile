@@ -24,9 +24,9 @@ TEST_CONCURRENCY = -p $$((($$(nproc) + 7) / 8)) -parallel $$(($$(nproc) < 8 ? $$
 test:
 	$(GO) test -tags testhooks $(TEST_CONCURRENCY) -count 1 -timeout 60m ./...
 
-# The simulation and storetest run one goroutine at a time, so the race detector could only slow them.
+# The simulation, storetest and the tests of core/machine and core/wave run one goroutine at a time, so the race detector could only slow them.
 test-race:
-	CGO_ENABLED=1 $(GO) test -race -tags testhooks $(TEST_CONCURRENCY) -count 1 -timeout 60m $$($(GO) list -tags testhooks ./... | grep -v -e /simulation -e /storetest)
+	CGO_ENABLED=1 $(GO) test -race -tags testhooks $(TEST_CONCURRENCY) -count 1 -timeout 60m $$($(GO) list -tags testhooks ./... | grep -v -e /simulation -e /storetest -e /core/machine -e /core/wave)
 
 # The Linux guest and the QEMU of the benchmark's real guests.
 real-guest:
