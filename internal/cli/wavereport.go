@@ -94,7 +94,9 @@ func newWaveReportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		migrations = filterByLabels(migrations)
+		if migrations = filterByLabels(migrations); len(labels) > 0 {
+			PrintProgress(command, "The counts of hosts and the line \"Migrations\" are of the whole wave. --label selects %d attempts for the other figures.", len(migrations))
+		}
 		report := buildWaveReport(wave, hosts, migrations)
 		report.WorstVMs = append([]*vmImpact{}, selectWorstVMs(migrations, int(*worstCount))...)
 		if err := addCurrentLabels(ctx, client, report.WorstVMs); err != nil {

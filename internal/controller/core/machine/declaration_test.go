@@ -40,6 +40,7 @@ func TestChangedDeclarationCordonsAHostUntilItsApproval(t *testing.T) {
 				c.Sleep(time.Second)
 				require.Contains(t, c.GetHost("host-0").MaintenanceReason, "`host approve host-0`")
 				require.EqualValues(t, 1, c.Term.Core.GetClusterStatus().CordonedHostCount)
+				require.NotContains(t, c.GetHost("host-0").UnsafeReason, "not cordoned")
 				coretest.RequireRefusal(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: coretest.NewSpec("vm"), Host: "host-0"}, codes.FailedPrecondition, "cordoned")
 				coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "`host approve host-0`")
 			}

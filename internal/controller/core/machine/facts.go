@@ -196,6 +196,9 @@ func (h *Host) DescribeAbsentNode() string {
 func (h *Host) DescribeBlocker(blocker Blocker) string {
 	switch blocker {
 	case NotCordoned:
+		if h.IsOutOfService() {
+			return "the host takes no VMs, but no drain, wave or `host cordon` keeps it so"
+		}
 		return "the host is not cordoned"
 	case HasVMs:
 		return h.workload.DescribeBoundVMs()
