@@ -84,3 +84,17 @@ func TestAuditLogNamesEachChangeAndExportWithoutGuestData(t *testing.T) {
 	require.NotContains(t, log, secretText)
 	require.NotContains(t, log, "method=GetClusterStatus")
 }
+
+func TestAuditLogNamesTheRefusedBackupOfAViewer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	connection, err := transport.New(c.authority.Issue(pki.RoleViewer, "frank"), nil).NewClient(c.addresses, pki.RoleController)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = apiv1.NewBackupServiceClient(connection).ExportRecords(c.ctx, &apiv1.ExportRecordsRequest{})
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+
+	contents, err := os.ReadFile(c.controllers[0].log.Name())
+	require.NoError(t, err)
+	require.Regexp(t, `audit caller=frank role=viewer .* method=ExportRecords outcome=PermissionDenied`, string(contents))
+}

@@ -27,9 +27,10 @@ const maxRequestBytes = 4 << 20
 
 var clientRoles = []pki.Role{pki.RoleOperator, pki.RoleViewer, pki.RoleHost, pki.RoleStore, pki.RoleController}
 
+// rolesByService admits a viewer to the backup service so that the interceptors refuse and audit its call.
 var rolesByService = map[string][]pki.Role{
 	apiv1.OperatorService_ServiceDesc.ServiceName:    {pki.RoleOperator, pki.RoleViewer},
-	apiv1.BackupService_ServiceDesc.ServiceName:      {pki.RoleOperator},
+	apiv1.BackupService_ServiceDesc.ServiceName:      {pki.RoleOperator, pki.RoleViewer},
 	nodepb.HostService_ServiceDesc.ServiceName:       {pki.RoleHost},
 	nodepb.StoreService_ServiceDesc.ServiceName:      {pki.RoleStore},
 	nodepb.RevocationService_ServiceDesc.ServiceName: {pki.RoleHost, pki.RoleStore, pki.RoleController},
