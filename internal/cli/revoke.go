@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
@@ -9,7 +11,7 @@ import (
 
 func newPKIRevokeCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("revoke ROLE NAME", "Make every node refuse the certificates that a host, store, operator or viewer has had until now")
-	serialNumber := command.Flags().String("serial", "", "revoke only the certificate with this hexadecimal serial number, as in the audit log")
+	serialNumber := command.Flags().String("serial", "", "revoke only the certificate with this hexadecimal serial number, as in the audit log, whatever its role and name")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		identity, err := parseIdentity(arguments)
 		if err != nil {
@@ -22,11 +24,15 @@ func newPKIRevokeCommand() *cobra.Command {
 		if _, err := client.RevokeCertificates(command.Context(), request); err != nil {
 			return err
 		}
-		subject := "every certificate so far"
+		caseRule := "case-sensitive"
+		if identity.Role.IsRevokedInAnyCase() {
+			caseRule = "case-insensitive"
+		}
+		scope := fmt.Sprintf("any certificate so far with role %s and name %q (%s). Certificates with another role stay valid", identity.Role, identity.Name, caseRule)
 		if *serialNumber != "" {
-			subject = "certificate " + *serialNumber
+			scope = fmt.Sprintf("any host, store, operator or viewer certificate with serial number %s, whatever its name", *serialNumber)
 		}
 		return PrintResult(command, map[string]string{"role": request.Role, "name": request.Name, "serial_number": *serialNumber},
-			"Revoked %s of %s. Each connected node refuses it within seconds.", subject, identity)
+			"Revoked %s.\nThe cluster has no list of issued certificates, so check that the intended one is refused. Each connected node enforces this within seconds.", scope)
 	})
 }

@@ -63,6 +63,7 @@ func TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore(t *testing.T)
 	}
 	for command, expectedError := range map[string]string{
 		"operator alice":                "the certificate of this call",
+		"operator ALICE":                "the certificate of this call",
 		"controller controller-0":       "has the grant key",
 		"operator bob --serial=unknown": "hexadecimal digits",
 		"operator bob --serial=":        "--serial is empty",

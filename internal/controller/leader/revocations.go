@@ -87,7 +87,7 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 		return nil, apicall.NewInvalidError("%v", err)
 	}
 	caller, _ := transport.GetPeer(ctx) // The server has authenticated it.
-	if caller == entry.Identity && entry.Revocation.Contains(transport.GetPeerCertificate(ctx)) {
+	if entry.Contains(caller, transport.GetPeerCertificate(ctx)) {
 		return nil, apicall.NewStateError("that would revoke the certificate of this call; use another operator's, or name the serial number of another one")
 	}
 	response, err := serveCall(ctx, s, request, callOptions{}, func(c *core.Core, _ *apiv1.RevokeCertificatesRequest) (*apiv1.RevokeCertificatesResponse, error) {

@@ -68,3 +68,29 @@ func TestRevocationListTakesOnlySignedTokensAndSurvivesARestart(t *testing.T) {
 		return restarted.OpenFile(path) == nil && errors.Is(restarted.CheckCertificate(peer, CertificateID{SerialNumber: "a"}), ErrRevoked)
 	}, time.Minute, time.Millisecond)
 }
+
+func TestRevocationMatchesSerialNumbersOfAnyIdentityAndUserNamesInAnyCase(t *testing.T) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	bySerialNumber, byTime := Revocation{SerialNumbers: []string{"a"}}, Revocation{MinNotBeforeUnix: 2}
+	for _, testCase := range []struct {
+		named, peer Identity
+		revocation  Revocation
+		isRevoked   bool
+	}{
+		{Identity{"frank", RoleViewer}, Identity{"frank", RoleOperator}, bySerialNumber, true},
+		{Identity{"frank", RoleViewer}, Identity{"host-0", RoleHost}, bySerialNumber, true},
+		{Identity{"frank", RoleViewer}, Identity{"frank", RoleController}, bySerialNumber, false},
+		{Identity{"frank", RoleViewer}, Identity{"frank", RoleViewer}, Revocation{SerialNumbers: []string{"b"}}, false},
+		{Identity{"CAROL", RoleOperator}, Identity{"carol", RoleOperator}, byTime, true},
+		{Identity{"carol", RoleViewer}, Identity{"Carol", RoleViewer}, byTime, true},
+		{Identity{"node", RoleStore}, Identity{"node", RoleHost}, byTime, false},
+		{Identity{"NODE", RoleHost}, Identity{"node", RoleHost}, byTime, false},
+	} {
+		entry, certificate := RevocationEntry{testCase.named, testCase.revocation}, CertificateID{SerialNumber: "a", NotBeforeUnix: 1}
+		list := newRevocationList(vdisk.NewVerifier(publicKey))
+		require.NoError(t, list.AddTokens(SignRevocation(vdisk.NewSigner(privateKey), entry)))
+		require.Equal(t, testCase.isRevoked, errors.Is(list.CheckCertificate(testCase.peer, certificate), ErrRevoked), "%+v", testCase)
+		require.Equal(t, testCase.isRevoked, entry.Contains(testCase.peer, certificate), "%+v", testCase)
+	}
+}

@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 
 	"drainless/internal/platform/atomicfile"
@@ -24,10 +26,27 @@ const revocationTokenPrefix = "drainless revocation 1\n"
 // ErrRevoked marks the refusal of a revoked certificate.
 var ErrRevoked = errors.New("was revoked")
 
-// RevocationEntry revokes certificates of one Identity.
+// RevocationEntry revokes the earlier certificates of one Identity, and its serial numbers whatever their Identity.
 type RevocationEntry struct {
 	Identity   Identity
 	Revocation Revocation
+}
+
+// Contains reports whether a RevocationList with e refuses the certificate of peer.
+func (e RevocationEntry) Contains(peer Identity, certificate CertificateID) bool {
+	return normalizeIdentity(peer) == normalizeIdentity(e.Identity) && e.Revocation.Contains(certificate) ||
+		peer.Role != RoleController && slices.Contains(e.Revocation.SerialNumbers, certificate.SerialNumber)
+}
+
+// IsRevokedInAnyCase reports whether a revocation matches the role's names case-insensitively.
+// Two hosts or store nodes can differ only in case, and the removal of one must not exclude the other.
+func (r Role) IsRevokedInAnyCase() bool { return r == RoleOperator || r == RoleViewer }
+
+func normalizeIdentity(identity Identity) Identity {
+	if identity.Role.IsRevokedInAnyCase() {
+		identity.Name = strings.ToLower(identity.Name)
+	}
+	return identity
 }
 
 // SignRevocation returns the token of entry. Equal entries give equal tokens.
@@ -51,7 +70,9 @@ type RevocationList struct {
 	hashes     map[[sha256.Size]byte]bool
 	digest     uint64
 	byIdentity map[Identity]Revocation
-	watchers   map[*revocationWatcher]struct{}
+	// serialNumbers has those of all entries.
+	serialNumbers map[string]bool
+	watchers      map[*revocationWatcher]struct{}
 	// path is empty without OpenFile.
 	path      string
 	saveMutex sync.Mutex
@@ -74,7 +95,7 @@ type RevocationTail struct {
 
 func newRevocationList(verify vdisk.Verifier) *RevocationList {
 	return &RevocationList{
-		verify: verify, id: rand.Uint64(),
+		verify: verify, id: rand.Uint64(), serialNumbers: map[string]bool{},
 		hashes: map[[sha256.Size]byte]bool{}, byIdentity: map[Identity]Revocation{}, watchers: map[*revocationWatcher]struct{}{},
 	}
 }
@@ -135,7 +156,11 @@ func (l *RevocationList) addToken(token []byte) (isNew bool, err error) {
 	}
 	l.hashes[hash], l.digest = true, l.digest+binary.LittleEndian.Uint64(hash[:])
 	l.tokens, l.entries = append(l.tokens, token), append(l.entries, entry)
-	l.byIdentity[entry.Identity], _ = l.byIdentity[entry.Identity].Merge(entry.Revocation)
+	identity := normalizeIdentity(entry.Identity)
+	l.byIdentity[identity], _ = l.byIdentity[identity].Merge(entry.Revocation)
+	for _, serialNumber := range entry.Revocation.SerialNumbers {
+		l.serialNumbers[serialNumber] = true
+	}
 	return true, nil
 }
 
@@ -159,7 +184,8 @@ func (l *RevocationList) CheckCertificate(peer Identity, certificate Certificate
 }
 
 func (l *RevocationList) checkLocked(peer Identity, certificate CertificateID) error {
-	if revocation, exists := l.byIdentity[peer]; exists && revocation.Contains(certificate) {
+	revocation, exists := l.byIdentity[normalizeIdentity(peer)]
+	if exists && revocation.Contains(certificate) || peer.Role != RoleController && l.serialNumbers[certificate.SerialNumber] {
 		return fmt.Errorf("certificate %s of %s %w; it needs a new one from `pki issue`", certificate.SerialNumber, peer, ErrRevoked)
 	}
 	return nil
