@@ -95,7 +95,7 @@ func newWaveReportCommand() *cobra.Command {
 			return err
 		}
 		if migrations = filterByLabels(migrations); len(labels) > 0 {
-			PrintProgress(command, "The counts of hosts and the line \"Migrations\" are of the whole wave. --label selects %d attempts for the other figures.", len(migrations))
+			PrintProgress(command, "--label selects %d attempts. The counts of hosts, migrations, long pauses and long I/O stalls are of the whole wave.", len(migrations))
 		}
 		report := buildWaveReport(wave, hosts, migrations)
 		report.WorstVMs = append([]*vmImpact{}, selectWorstVMs(migrations, int(*worstCount))...)

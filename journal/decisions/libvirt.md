@@ -68,4 +68,15 @@ The 132 cases ran three times with faults of 3 s. In the last run 127 kept the g
 
 ## Next
 
+The tester also found these, which are open and have no test. The first two lose a guest, so they come first.
+
+| Steps | Result |
+|---|---|
+| With requests pending, kill and restart the agent during `virsh managedsave` | QEMU crashes, 3 of 3. Killing libvirtd instead also lost the guest, 1 of 1. |
+| With requests pending, kill the agent, `virsh suspend`, restart the agent, `virsh managedsave`, `virsh start` | QEMU cannot load the image, 3 of 3. The requests that the stop abandoned are probably in neither the image nor a log. |
+| `snapshot create --vm` of a saved domain | Its grant invalidates the image. |
+| `virsh migrate --offline`, then `virsh start` on the destination | The first start fails with "is not running". |
+
+An untried idea for `restore --xml`: record each ring's base at the save, and refuse a device start whose bases differ.
+
 KVM, the package's units under systemd, AppArmor and vhost-net are untested. A rollback after the destination's QEMU has announced the guest's address is corrected only by the guest's next frame. `--moved-externally` cannot be changed after the creation.

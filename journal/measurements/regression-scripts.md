@@ -26,3 +26,4 @@ It needs the confirmation, and then reports one VM as stuck, because that VM is 
 |---|---|---|---|
 | 2201530 | 930000000 | 2,000,164 | One VM was [shown as running](../decisions/true-vm-states.md#a-released-source-that-is-the-owner-again) without a guest |
 | 1d79a5b | 940000000 | 2,065,846 | Two rebalances [never started](../bugs/store/dropped-election-blocks-rebalance.md) |
+| d604b03 | 950000000 | 2,065,704 | No violation, with waves, restores, witness changes, stripes, shared groups and rebalances |
