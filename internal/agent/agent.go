@@ -10,7 +10,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"drainless/internal/agent/migration"
@@ -51,8 +50,7 @@ type agent struct {
 	qemuSupport   qemuSupportReporter
 	libvirt       libvirtLink
 	succession    succession
-	// isConnected is true while a controller answers.
-	isConnected atomic.Bool
+	linkStatus    nodelink.Status
 	// orphans maps the path of each copy that no record names to its VM id, until it is destroyed.
 	orphans sync.Map
 	// heldCopies maps a VM id to its *heldCopy.
@@ -132,7 +130,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Telemetry.Register(telemetry.CollectorFunc(a.writeMetrics))
 	config.Telemetry.Register(telemetry.NewCounter("host_forwarded_completions_total",
 		"Carried requests that a forwarded outcome has completed on this host, after a handoff or a rollback.", a.storePool.GetForwardedCount))
-	linkConfig := nodelink.Config{Transport: config.Transport, Addresses: config.ControllerAddresses, Logger: a.logger, Telemetry: config.Telemetry}
+	linkConfig := nodelink.Config{Transport: config.Transport, Addresses: config.ControllerAddresses, Logger: a.logger, Telemetry: config.Telemetry, Status: &a.linkStatus}
 	return nodelink.Run(ctx, linkConfig, nodelink.OpenHost, a.serveController)
 }
 

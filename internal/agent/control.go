@@ -37,7 +37,6 @@ func (s *controlSession) enqueue(message *nodepb.HostMessage) {
 func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer a.isConnected.Store(false)
 	// Each Hello has a new queue, so that no older report follows it.
 	var session atomic.Pointer[controlSession]
 	buildHello := func(bootCheck *nodepb.BootCheck) *nodepb.HostMessage {
@@ -55,7 +54,6 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 				cancel(err)
 				return
 			}
-			a.isConnected.Store(true)
 			if command.GetCheckBoot() == nil {
 				a.handleCommand(session.Load(), command)
 				continue

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,10 +13,13 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"drainless/internal/agent/replacement"
 	"drainless/internal/agent/volume"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/virtio/vhostuser"
@@ -119,6 +123,12 @@ func (a *agent) prepareSuccession(ctx context.Context, offer replacement.Offer) 
 	if offer.RecordFormatVersion > handoff.RecordFormatVersion {
 		return fmt.Errorf("the VMs' records have format version %d, expected at most %d", offer.RecordFormatVersion, handoff.RecordFormatVersion)
 	}
+	if len(offer.GrantPublicKey) > 0 && !bytes.Equal(offer.GrantPublicKey, a.config.Credentials.GetGrantPublicKey()) {
+		return errors.New("--pki-directory belongs to another cluster: its grant.pub differs from that of the running agent")
+	}
+	if err := a.config.Credentials.CheckOwnRevocation(); err != nil {
+		return fmt.Errorf("--pki-directory: %w", err)
+	}
 	a.succession.isPreparing.Store(true)
 	defer a.succession.isPreparing.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
@@ -134,26 +144,35 @@ func (a *agent) prepareSuccession(ctx context.Context, offer replacement.Offer) 
 	return group.Wait()
 }
 
-// checkControllers succeeds as soon as one address has a controller of this cluster.
+// checkControllers succeeds as soon as one address has a controller that accepts this agent's certificate.
 func (a *agent) checkControllers(ctx context.Context) (err error) {
 	results := make(chan error, len(a.config.ControllerAddresses))
 	for _, address := range a.config.ControllerAddresses {
-		go func() {
-			conn, err := a.config.Transport.Dial(ctx, address, pki.RoleController, "")
-			if err == nil {
-				_ = conn.Close() // Nothing was written to it.
-			}
-			results <- err
-		}()
+		go func() { results <- a.probeController(ctx, address) }()
 	}
 	for range a.config.ControllerAddresses {
-		dialErr := <-results
-		if dialErr == nil {
+		probeErr := <-results
+		if probeErr == nil {
 			return nil
 		}
-		err = errors.Join(err, dialErr)
+		err = errors.Join(err, probeErr)
 	}
-	return fmt.Errorf("--controllers: %w", err)
+	return fmt.Errorf("none of --controllers accepts a call with --pki-directory: %w", err)
+}
+
+// probeController makes a call without effect, because a client's TLS 1.3 handshake ends before the server checks its certificate.
+func (a *agent) probeController(ctx context.Context, address string) error {
+	connection, err := a.config.Transport.NewClient([]string{address}, pki.RoleController)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	request := &nodepb.ExchangeRevocationsRequest{Digest: a.config.Credentials.GetRevocations().GetDigest()}
+	_, err = nodepb.NewRevocationServiceClient(connection).ExchangeRevocations(ctx, request)
+	if status.Code(err) == codes.Unimplemented {
+		return nil // A controller of an earlier release has accepted the certificate.
+	}
+	return err
 }
 
 func (a *agent) prepareCopy(ctx context.Context, path string) error {

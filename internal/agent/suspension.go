@@ -45,7 +45,7 @@ type suspendedCopy struct {
 
 // GetOffer implements replacement.Agent.
 func (a *agent) GetOffer() replacement.Offer {
-	offer := replacement.Offer{RecordFormatVersion: handoff.RecordFormatVersion, HasController: a.isConnected.Load()}
+	offer := replacement.Offer{RecordFormatVersion: handoff.RecordFormatVersion, HasController: a.linkStatus.IsAnswered(), GrantPublicKey: a.config.Credentials.GetGrantPublicKey()}
 	for _, v := range a.listVMs() {
 		v.update(func(machine *handoff.Machine) {
 			if directory, volumes := getDisks(machine); volumes != nil && volumes.CheckQuorum() == nil {

@@ -88,6 +88,8 @@ type Offer struct {
 	// ReachableCopies are the directories of the copies whose disks all have a quorum.
 	ReachableCopies []string
 	HasController   bool
+	// GrantPublicKey is empty if the predecessor does not report it.
+	GrantPublicKey []byte
 }
 
 // Disk is the connection of one disk to its VMM.

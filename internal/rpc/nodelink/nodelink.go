@@ -64,6 +64,18 @@ type Config struct {
 	DialOptions []grpc.DialOption
 	// PositionPath, unless empty, is a file that keeps the position of the controllers' records across restarts.
 	PositionPath string
+	// Status, unless nil, follows the current stream.
+	Status *Status
+}
+
+// Status is the state of a node's link. It is safe for concurrent use.
+type Status struct{ checkStream atomic.Pointer[func() error] }
+
+// IsAnswered reports whether a controller has answered on a stream that is still open.
+// That includes the answers to heartbeats, which Stream.Recv does not return.
+func (s *Status) IsAnswered() bool {
+	check := s.checkStream.Load()
+	return check != nil && (*check)() == nil
 }
 
 // Stream is one connection to a controller. Send is safe for concurrent use and
@@ -171,12 +183,16 @@ func runConnection[Message, Command any](ctx context.Context, config Config, add
 	watchdog.Stop()
 	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, ctx: ctx, cancel: cancel, state: state, connection: connection}
 	stream.compareRevocations(0) // A controller whose records are closed sends no digest, and may lack them all.
-	config.Telemetry.SetReadinessCheck(func() error {
+	checkStream := func() error {
 		if ctx.Err() != nil || !stream.wasAnswered.Load() {
 			return errUnanswered
 		}
 		return nil
-	})
+	}
+	config.Telemetry.SetReadinessCheck(checkStream)
+	if config.Status != nil {
+		config.Status.checkStream.Store(&checkStream)
+	}
 	err = serve(ctx, stream)
 	if errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent

@@ -94,6 +94,14 @@ func (c *Credentials) EncodeKeyPair() ([]byte, error) {
 // GrantVerifier returns the verifier of the tokens that controllers sign.
 func (c *Credentials) GrantVerifier() vdisk.Verifier { return vdisk.NewVerifier(c.grantPublicKey) }
 
+// GetGrantPublicKey identifies the cluster, since a rotation of the CA keeps it.
+func (c *Credentials) GetGrantPublicKey() ed25519.PublicKey { return c.grantPublicKey }
+
+// CheckOwnRevocation returns an ErrRevoked if this process knows that its own certificate is revoked.
+func (c *Credentials) CheckOwnRevocation() error {
+	return c.revocations.CheckCertificate(c.identity, GetCertificateID(c.getMaterial().certificates[0].Leaf))
+}
+
 // GrantSigner returns the signer of tokens. Only a controller has its key.
 func (c *Credentials) GrantSigner() (vdisk.Signer, error) {
 	path := filepath.Join(c.directory, grantPrivateKeyFile)
