@@ -1,8 +1,11 @@
 package host
 
 import (
+	"fmt"
 	"net"
 	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -54,6 +57,18 @@ func (c *replacementFixture) waitForOneAgent(host *cluster.Node) {
 	})
 }
 
+var unstoppedStatePattern = regexp.MustCompile(`(?m)^State:\s+[RSD]`)
+
+func hasUnstoppedThread(pid int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is valid.
+	for _, path := range paths {
+		if contents, err := os.ReadFile(path); err == nil && unstoppedStatePattern.Match(contents) {
+			return true
+		}
+	}
+	return false
+}
+
 // signalAtStep replaces host's agent, and signals one of the two processes at step.
 func (c *replacementFixture) signalAtStep(host *cluster.Node, step replacement.Step, isSuccessor bool, signal syscall.Signal) error {
 	predecessorPID, signalled := host.GetPID(), make(chan struct{})
@@ -66,6 +81,10 @@ func (c *replacementFixture) signalAtStep(host *cluster.Node, step replacement.S
 			}
 		}
 		_ = syscall.Kill(pid, signal) // The predecessor may have exited before the last step.
+		// SIGSTOP is asynchronous, so the agent could otherwise go past step before it stops.
+		for signal == syscall.SIGSTOP && hasUnstoppedThread(pid) && c.Context.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
 	})
 	err := host.Replace(c.Context)
 	c.WaitForSignal("the agent is signalled at "+string(step), signalled)
