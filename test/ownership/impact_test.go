@@ -117,7 +117,7 @@ func TestStorageThatWasSlowDelaysNoRequestOfAMigration(t *testing.T) {
 	c.runLine("vm delete db --force")
 	c.setStorageLatency(t, fault.StorageLatency{Latency: 250 * time.Millisecond})
 	c.runLine("vm create steady --host host-0" + steadyVMFlags)
-	c.requireProgress("steady")
+	c.WaitForRequests("steady", 500) // The first few may all be flushes, which give no baseline.
 	c.runLine("vm migrate steady --to host-1" + longPauseFlag)
 	migration := c.waitForDiskImpact(t)
 	require.Positive(t, migration.DiskImpact.SlowRequestCount)

@@ -80,7 +80,12 @@ func TestWavePatchesStoreNodesAndControllersOneOfAQuorumAtATime(t *testing.T) {
 	require.Contains(t, c.runCommand(2, "wave start %s", c.writeNames("store-0", "host-0")), "cannot be in one list")
 	for _, role := range []string{"store", "controller"} {
 		list := c.writeNames(role+"-0", role+"-1", role+"-2")
-		c.runCommand(0, "wave plan %s", list)
+		// The plan rightly fails while a replica lags behind the guest's writes.
+		c.WaitUntil("the plan has no blocker", func() bool {
+			plan := c.startCommand("wave plan %s", list)
+			c.WaitUntil("the command exits", plan.hasExited)
+			return plan.ProcessState.Success()
+		})
 		wave := c.startCommand("wave start --hook ./hook --health-period 100ms --first-stage 3 --max-hosts 3 %s", list)
 		for range 3 {
 			started := c.waitForHook()
