@@ -7,20 +7,17 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"runtime"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/hugepage"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/history"
 	"drainless/internal/testing/history/check"
-	"drainless/internal/vmm"
 	"drainless/internal/vmm/standin/spec"
 )
 
@@ -348,25 +345,18 @@ func TestLaunchLeavesNoPageFaultOnGuestMemory(t *testing.T) {
 	vm := newTestVM(t, newTestSpec())
 	migration := vm.bootCopy().startMigration()
 	migration.pauseSource()
-	pageCount := int(vm.spec.MemoryBytes / spec.PageBytes)
-	// A mapping that is not populated would take at least one fault per 16 pages.
-	maxFaultCount := pageCount / 32
-
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var before, after unix.Rusage
-	// The sink's own buffer must not fault, nor its shadow under the race detector.
-	migration.chunk = make([]byte, vmm.MaxChunkBytes)
-	copy(migration.chunk, bytes.Repeat([]byte{1}, vmm.MaxChunkBytes))
-	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &before))
+	requireResident := func(pid int, headerPattern, description string) {
+		mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", pid))
+		require.NoError(t, err)
+		match := regexp.MustCompile(`(?ms)` + headerPattern + `.*?Rss: +(\d+) kB`).FindSubmatch(mappings)
+		require.NotNil(t, match, description)
+		require.Equal(t, strconv.Itoa(int(vm.spec.MemoryBytes)/kibibyte), string(match[1]), description)
+	}
+	// A count of the thread's faults would include those of Go's heap.
+	requireResident(os.Getpid(), fmt.Sprintf("^%x-", &migration.source.guest.memory.Guest[0]), "memory mapped in the source's agent")
+	requireResident(os.Getpid(), fmt.Sprintf("^%x-", &migration.destination.guest.memory.Guest[0]), "memory mapped in the destination's agent")
+	requireResident(migration.destination.getPID(), "memfd:guest-memory", "memory mapped in the guest process")
 	require.NoError(t, migration.outgoing.SendFinal(vm.ctx))
-	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &after))
-	require.Less(t, int(after.Minflt-before.Minflt), maxFaultCount, "faults in the agent")
-
-	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", migration.destination.getPID()))
-	require.NoError(t, err)
-	residentKibibytes := regexp.MustCompile(`(?s)memfd:guest-memory.*?Rss: +(\d+) kB`).FindSubmatch(mappings)[1]
-	require.Equal(t, strconv.Itoa(pageCount*spec.PageBytes/kibibyte), string(residentKibibytes), "memory mapped in the guest process")
 }
 
 func TestGuestWithHugePagesMovesInBothFormats(t *testing.T) {
