@@ -84,6 +84,9 @@ func TestWavePatchesStoreNodesAndControllersOneOfAQuorumAtATime(t *testing.T) {
 		c.WaitUntil("the plan has no blocker", func() bool {
 			plan := c.startCommand("wave plan %s", list)
 			c.WaitUntil("the command exits", plan.hasExited)
+			if !plan.ProcessState.Success() {
+				require.Contains(t, plan.readOutput(), "lacks writes that its peers have")
+			}
 			return plan.ProcessState.Success()
 		})
 		wave := c.startCommand("wave start --hook ./hook --health-period 100ms --first-stage 3 --max-hosts 3 %s", list)
