@@ -27,6 +27,11 @@ func (v *testVM) requireRecovery(id uint64) {
 	require.NotEqual(v.t, apiv1.MigrationState_MIGRATION_STATE_COMPLETED, migration.State)
 	require.Equal(v.t, "host-0", v.getVM().Host)
 	v.waitForVerifiedRounds(3)
+	waitUntil(v.t, "the destination is connected", func() bool {
+		status, err := v.Operator.GetClusterStatus(v.getContext(), &apiv1.GetClusterStatusRequest{})
+		require.NoError(v.t, err)
+		return status.ConnectedHostCount == status.HostCount
+	})
 	v.migrate()
 	v.waitForVerifiedRounds(3)
 	v.waitForProcessCount(1)

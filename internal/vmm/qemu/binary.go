@@ -60,6 +60,10 @@ func (m *monitor) runToExit(ctx context.Context, directory string, input []byte,
 	}
 	defer reader.Close()
 	defer writer.Close()
+	// At `quit`, QEMU drops the output that does not fit the pipe.
+	if err := resizeStream(writer); err != nil {
+		return nil, err
+	}
 	defer context.AfterFunc(ctx, func() { reader.Close() })()
 	getWriter := func() (*os.File, error) { return writer, nil }
 	openInput := func() (*os.File, error) {
