@@ -59,6 +59,7 @@ func (run *coordinator) evaluateRun(hasHistory bool) *Report {
 	run.addRealGuestResults(report)
 	report.countAttempts(attempts, run.vms)
 	report.summarizeMetrics(attempts)
+	report.AttemptLog = listAttemptLog(attempts, run.state.Start, evidence.clockOffsets)
 	if run.state.WaveDuration > 0 {
 		report.Handoffs.PerMinute = float64(report.Handoffs.Completed) / run.state.WaveDuration.Minutes()
 	}
@@ -89,6 +90,7 @@ func (run *coordinator) newReport() *Report {
 		report.Hosts = HostCounts{Requested: wave.RoundCount * len(wave.Evacuate), Emptied: run.state.EmptiedHostCount}
 	}
 	if !run.state.End.IsZero() {
+		report.StartUnixSeconds = float64(run.state.Start.UnixNano()) / float64(time.Second)
 		report.MeasuredSeconds = run.state.End.Sub(run.state.Start).Seconds()
 	}
 	for _, kind := range check.Kinds {

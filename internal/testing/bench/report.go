@@ -53,6 +53,10 @@ type Report struct {
 	// IOPSRecovery is nil if no guest resumed or the IOPS did not recover.
 	IOPSRecovery *float64 `json:"iops_recovery_ms"`
 
+	// StartUnixSeconds is the origin of the times in the logs, and zero if the run failed before its wave.
+	StartUnixSeconds float64           `json:"start_unix_s"`
+	AttemptLog       []AttemptLogEntry `json:"attempt_log"`
+
 	AreExemptionsKnown bool              `json:"exemptions_known"`
 	Faults             []FaultSummary    `json:"faults"`
 	FaultLog           []FaultLogEntry   `json:"fault_log"`
