@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -31,6 +32,9 @@ import (
 )
 
 var snapshotScenarioPath = flag.String("snapshot-scenario", "", "take snapshots during this scenario, such as ../../scenarios/crashes.yaml, instead of a short one")
+
+// evidenceTimeout bounds the snapshots that follow the wave.
+const evidenceTimeout = 2 * time.Minute
 
 const snapshotLoad = `
 cluster: {hosts: 3, store_nodes: 4, controllers: 1}
@@ -133,17 +137,37 @@ func (s *snapshotTaker) readDisk(snapshotName, diskName string) (diskID uint64, 
 	return grant.DiskId, contents, err
 }
 
-// checkSnapshotsInScenario returns the violations of the snapshots.
-func checkSnapshotsInScenario(t *testing.T, binary string, planned *scenario.Scenario) (*bench.Report, []string) {
-	taker := &snapshotTaker{t: t}
+// hasEvidence reports whether a snapshot exists, and whether the history so far has a violation
+// that contains expectedViolation, unless that is empty. Later records cannot remove a violation.
+func (s *snapshotTaker) hasEvidence(historyDirectory, expectedViolation string) bool {
+	s.mutex.Lock()
+	snapshots := s.snapshots
+	s.mutex.Unlock()
+	if len(snapshots) == 0 || expectedViolation == "" {
+		return len(snapshots) > 0
+	}
+	violations, err := check.FindSnapshotViolations(historyDirectory, snapshots) // A guest may be amid a record.
+	return err == nil && strings.Contains(fmt.Sprint(violations), expectedViolation)
+}
+
+// checkSnapshotsInScenario returns the violations of the snapshots. It takes them throughout the wave, and then
+// until hasEvidence, so that the speed of the machine does not decide whether a mutation has an effect.
+func checkSnapshotsInScenario(t *testing.T, binary string, planned *scenario.Scenario, expectedViolation string) (*bench.Report, []string) {
+	taker, historyDirectory := &snapshotTaker{t: t}, t.TempDir()
 	options := bench.Options{
-		Config: machine.Config{Scenario: planned, Binary: binary, HistoryDirectory: t.TempDir()}, Progress: t.Output(),
-		RunBesideWave: func(ctx context.Context, client *apiclient.Client) {
+		Config: machine.Config{Scenario: planned, Binary: binary, HistoryDirectory: historyDirectory}, Progress: t.Output(),
+		RunBesideWave: func(waveCtx context.Context, client *apiclient.Client) {
 			taker.client = client
+			ctx, cancel := context.WithCancel(t.Context())
 			var group sync.WaitGroup
 			for index := range 3 {
 				group.Go(func() { taker.takeSnapshots(ctx, fmt.Sprintf("s%d-", index), planned.BuildVMs()) })
 			}
+			<-waveCtx.Done()
+			for deadline := time.Now().Add(evidenceTimeout); !taker.hasEvidence(historyDirectory, expectedViolation) && time.Now().Before(deadline); {
+				time.Sleep(500 * time.Millisecond)
+			}
+			cancel()
 			group.Wait()
 		},
 	}
@@ -164,7 +188,7 @@ func TestSnapshotsAreConsistentUnderFaults(t *testing.T) {
 		planned, err = scenario.Load(*snapshotScenarioPath)
 	}
 	require.NoError(t, err)
-	report, violations := checkSnapshotsInScenario(t, clustertest.Build(t), planned)
+	report, violations := checkSnapshotsInScenario(t, clustertest.Build(t), planned, "")
 	require.Empty(t, violations)
 	benchtest.RequirePromisesKept(t, report)
 }
@@ -172,14 +196,15 @@ func TestSnapshotsAreConsistentUnderFaults(t *testing.T) {
 func TestHistoryCheckDetectsSnapshotMutations(t *testing.T) {
 	for mutation, expected := range map[testhook.Mutation]string{
 		testhook.CutDisksSeparately:   "which it lacks",
-		testhook.DropRetainedVersions: "snapshot",
+		testhook.DropRetainedVersions: "the end of its command, precedes the submission",
 		testhook.DiscardDeletedLayer:  "precedes the start of its command",
 	} {
 		t.Run(string(mutation), func(t *testing.T) {
 			t.Setenv(testhook.MutationVariable, string(mutation))
 			planned, err := scenario.Parse([]byte(snapshotLoad + "wave: {max_pause: 1m, warmup: 1s, rounds: 6, interval: 500ms}"))
 			require.NoError(t, err)
-			_, violations := checkSnapshotsInScenario(t, clustertest.Build(t, "testhooks"), planned)
+			_, violations := checkSnapshotsInScenario(t, clustertest.Build(t, "testhooks"), planned, expected)
+			t.Logf("%d violations", len(violations))
 			require.Contains(t, fmt.Sprint(violations), expected)
 		})
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,9 +26,20 @@ func (s *Set) CutDisks(snapshot vdisk.SnapshotID, diskIDs []uint64) (*client.Pen
 		attachments = append(attachments, attachment)
 	}
 	if testhook.IsMutated(testhook.CutDisksSeparately) {
-		_, _ = client.CutDisks(snapshot, attachments[0])
-		time.Sleep(200 * time.Millisecond)
-		attachments = attachments[1:]
+		return cutDisksSeparately(snapshot, attachments)
 	}
 	return client.CutDisks(snapshot, attachments...)
+}
+
+// cutDisksSeparately removes one rule only: the first disk has an earlier cut, which must still be confirmed.
+func cutDisksSeparately(snapshot vdisk.SnapshotID, attachments []*client.Attachment) (*client.PendingCut, error) {
+	first, err := client.CutDisks(snapshot, attachments[0])
+	if err != nil {
+		return nil, err
+	}
+	time.Sleep(200 * time.Millisecond)
+	if isReady, err := first.CheckProgress(); !isReady {
+		return nil, cmp.Or(err, client.ErrCutInterrupted)
+	}
+	return client.CutDisks(snapshot, attachments[1:]...)
 }
