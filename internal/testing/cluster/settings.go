@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
+	"drainless/internal/agent/network"
 	"drainless/internal/testing/fault"
 )
 
@@ -15,12 +17,31 @@ type Settings struct {
 	HistoryDirectory string        `json:"history_directory"`
 	ImageDirectory   string        `json:"image_directory"`
 	StorageLatency   time.Duration `json:"storage_latency_ns"`
+	// Network is the --network of every host, or empty.
+	Network string `json:"network"`
 }
 
 // Validate returns an error that names the first invalid value.
 func (s Settings) Validate() error {
 	_, err := NewPlan(s.Size, cmp.Or(s.BasePort, firstAutomaticPort), nil)
-	return cmp.Or(err, s.getFaults().Validate())
+	return cmp.Or(err, s.getFaults().Validate(), s.validateNetwork())
+}
+
+func (s Settings) validateNetwork() error {
+	if s.Network == "" {
+		return nil
+	}
+	name, definition, _ := strings.Cut(s.Network, "=")
+	_, err := network.ParseNetworks(map[string]string{name: definition})
+	return err
+}
+
+func (s Settings) listHostFlags() []string {
+	flags := []string{"--image-directory=" + s.ImageDirectory}
+	if s.Network != "" {
+		flags = append(flags, "--network="+s.Network)
+	}
+	return flags
 }
 
 func (s Settings) getFaults() fault.Settings {

@@ -103,7 +103,7 @@ func RunSupervisor(ctx context.Context, directory, settingsJSON string, logger *
 	defer lock.Close()
 	cluster, err := Start(Config{
 		Size: settings.Size, BasePort: settings.BasePort, Directory: directory, HistoryDirectory: settings.HistoryDirectory,
-		Flags:        map[pki.Role][]string{pki.RoleHost: {"--image-directory=" + settings.ImageDirectory}},
+		Flags:        map[pki.Role][]string{pki.RoleHost: settings.listHostFlags()},
 		EnableFaults: settings.StorageLatency > 0, Faults: settings.getFaults(),
 		OnCrash: func(node *Node, err error) { logger.Warn("restarting a node", "node", node.Name, "error", err) },
 	})

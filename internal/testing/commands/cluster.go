@@ -79,6 +79,7 @@ func newClusterUpCommand() *cobra.Command {
 	flags.IntVar(&settings.BasePort, "base-port", 0, "first of the nodes' consecutive loopback ports (default: free ones)")
 	flags.StringVar(&settings.HistoryDirectory, "history", "", "directory in which to record requests for 'drainless check' (default: none)")
 	flags.StringVar(&settings.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
+	flags.StringVar(&settings.Network, "network", "", "network of every host, as NAME=bridge:INTERFACE or NAME=program:PATH; needs CAP_NET_ADMIN (default: none)")
 	flags.Var((*cli.DurationValue)(&settings.StorageLatency), "storage-latency", "latency to add to every storage request (default: none)")
 	flags.Var((*cli.DurationValue)(&timeout), "timeout", "fail if the cluster is not ready after this long")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
@@ -112,6 +113,7 @@ func inheritSettings(flags *pflag.FlagSet, settings *cluster.Settings, state loc
 		inheritSetting(flags, "base-port", &settings.BasePort, saved.BasePort, needsNewCluster),
 		inheritSetting(flags, "history", &settings.HistoryDirectory, saved.HistoryDirectory, needsNewCluster),
 		inheritSetting(flags, "image-directory", &settings.ImageDirectory, saved.ImageDirectory, needsRestart),
+		inheritSetting(flags, "network", &settings.Network, saved.Network, needsRestart),
 		inheritSetting(flags, "storage-latency", &settings.StorageLatency, saved.StorageLatency, needsRestart),
 	)
 }
