@@ -9,9 +9,7 @@ output_directory=$(realpath "$2")
 cd "$(dirname "$0")"
 drainless=$binary_directory/drainless
 
-# Go derives the version from git. In a Debian version, "~" sorts before the release.
-version=$("$drainless" version | sed -n '1s/^drainless v\([^,]*\),.*/\1/p' | tr - '~')
-version=${version:-0.0.0~devel}
+version=$("$drainless" version | sed -n '1s/^drainless v\([^,]*\),.*/\1/p')
 architecture=$(dpkg --print-architecture)
 roots=$(mktemp -d)
 trap 'rm -rf "$roots"' EXIT
