@@ -37,7 +37,7 @@ real-guest:
 bench-database: build real-guest
 	$(GO) run ./tools/databasebench $(DATABASE_FLAGS)
 
-# Real Linux guests. docs/vms.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
+# Real Linux guests. docs/development/testing.md lists the packages; QEMU_TEST_FLAGS=-short takes minutes.
 test-qemu: real-guest
 	test/qemu/install.sh bookworm bin/qemu/7.2
 	test/qemu/install.sh trixie bin/qemu/10.0
@@ -64,11 +64,11 @@ test-systemd:
 simulate:
 	$(GO) run -tags testhooks ./tools/simulate $(SIMULATE_FLAGS)
 
-# Patch waves on 40,000 simulated hosts. See docs/waves.md for FLEET_FLAGS.
+# Patch waves on 40,000 simulated hosts. See docs/development/other-benchmarks.md for FLEET_FLAGS.
 bench-fleet: build
 	$(GO) run ./tools/fleetbench $(FLEET_FLAGS)
 
-# The pause by queue depth, storage latency and block size. See docs/development/sweep.md for SWEEP_FLAGS.
+# The pause by queue depth, storage latency and block size. See docs/development/other-benchmarks.md for SWEEP_FLAGS.
 bench-sweep: build
 	$(GO) run ./tools/sweep $(SWEEP_FLAGS)
 
@@ -87,6 +87,7 @@ model:
 
 generate:
 	$(BUF) generate
+	$(GO) test ./test/layout -run Reference -update
 
 clean:
 	rm -rf bin dist

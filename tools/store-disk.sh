@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one measurement of docs/development/store-performance.md on a real cluster whose three
+# Runs one measurement of docs/development/other-benchmarks.md on a real cluster whose three
 # store nodes share the device of STORE_DIRECTORY, and prints one line per run.
 #
 # Usage: tools/store-disk.sh device | depth1 | sequential | random | read | peak |

@@ -6,7 +6,7 @@ import (
 )
 
 // QEMU stops, saves, loads and starts vCPUs, disks and queues one after the other, whether or not
-// the guest uses them. These costs are fitted to the pauses in docs/vms.md. They are constants,
+// the guest uses them. These costs are fitted to the pauses in journal/details/qemu.md. They are constants,
 // so that the load of a host never decides whether a VM is refused.
 const (
 	basePause         = 6 * time.Millisecond

@@ -30,7 +30,7 @@ Until the answer arrives the report cannot change the owner, as if the host had 
 
 Two smaller cases were closed with it. A destination could report the end of its attempt's copy under any grant number, which superseded every later copy. And a grant names a disk but no VM, so a disk's former host could present it for a new VM that had not yet run; a new VM now starts with its disks' earlier grants superseded.
 
-An unverified report still raises the VM's grant counter and blocks `GrantDisk`. Both protect a running guest after a restore, and a host whose copy has ended has no grant to show. [Security](../../docs/security.md#what-a-host-can-misreport) lists what remains. `TestUnrecordedCopyBecomesTheOwnerOnlyWithSignedGrants` and the two tests after it fail without these changes.
+An unverified report still raises the VM's grant counter and blocks `GrantDisk`. Both protect a running guest after a restore, and a host whose copy has ended has no grant to show. [Security](../details/security.md#what-a-host-can-misreport) lists what remains. `TestUnrecordedCopyBecomesTheOwnerOnlyWithSignedGrants` and the two tests after it fail without these changes.
 
 ## Not built
 

@@ -12,7 +12,7 @@ One machine cannot answer it. At 0.9 ms of CPU time each, 2,010 pauses need 57 m
 
 ## Result
 
-[The figures](../../docs/development/separate-machines.md#storm-with-full-queues) miss the target: p99 148 and 163 ms. A run takes 210 s, or 38 core-hours. The clocks were stepped to the benchmark's before each.
+[The figures](../measurements/published-separate-machines.md#storm-with-full-queues) miss the target: p99 148 and 163 ms. A run takes 210 s, or 38 core-hours. The clocks were stepped to the benchmark's before each.
 
 | Phase (ms) | Run 1, p50 and p99 | Run 2, p50 and p99 |
 |---|---|---|

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Release 1396873 and commit 67eb6f4 ran alternately, three times each, under the [conditions](../../docs/performance.md#conditions) of the published figures. Every run was valid and had no violation. Times are in milliseconds.
+Release 1396873 and commit 67eb6f4 ran alternately, three times each, under the [conditions](published-one-machine.md#conditions) of the published figures. Every run was valid and had no violation. Times are in milliseconds.
 
 | Measurement | 1396873 | 67eb6f4 |
 |---|---|---|
@@ -35,7 +35,7 @@ The pause of this TCG guest is about 5 ms longer, and its clients time out no mo
 
 ## The storm
 
-[Three runs](../../docs/performance.md#storm) on an idle machine did not hang. They were not alternated with the release, so their longer I/O stalls are not attributed. These were the runs of commit 8dca126:
+[Three runs](published-one-machine.md#storm) on an idle machine did not hang. They were not alternated with the release, so their longer I/O stalls are not attributed. These were the runs of commit 8dca126:
 
 | Run | Outcome, with a timeout of 70 s for the whole run |
 |---|---|

@@ -20,7 +20,7 @@ These are single runs of `BenchmarkTakeover`, the core alone, on 24 shared cores
 
 ## On real controllers
 
-The [figures](../../docs/waves.md#figures) are of the third run. The bound of 768 MiB on a controller's garbage was not measured by itself.
+The [figures](published-fleet.md#figures) are of the third run. The bound of 768 MiB on a controller's garbage was not measured by itself.
 
 - **The second run never connected its store nodes.** The simulator builds one Hello at a time, in 5 ms, so 5,000 exceeded the silence timeout and dialled again for ever. A run at a tenth cannot show that.
 - **After five minutes 4,374 of them counted as dead**, the leader split nearly every shared group, and lost its term. A group without a quorum now stays shared.

@@ -1,4 +1,4 @@
-# Example Prometheus rules for one cluster. docs/monitoring.md describes the metrics.
+# Example Prometheus rules for one cluster. docs/metrics.md describes the metrics.
 groups:
   - name: drainless
     rules:

@@ -1,4 +1,4 @@
-// Package layout tests the direction of imports, and what each program links.
+// Package layout tests the direction of imports, what each program links, and the documents.
 package layout
 
 import (

@@ -156,7 +156,7 @@ func TestDeploymentPage(t *testing.T) {
 	d.connectOperator()
 	d.runScript(strings.ReplaceAll(page.takeScript("Run a VM and a wave"), "10.0.0.", d.subnet))
 	require.Contains(t, d.runScript("cat wave.html"), "<title>database: ")
-	require.Contains(t, d.runScript(page.takeScript("Upgrade")), "store_protocol")
+	require.Contains(t, d.runScript(loadWalkthrough(t, "docs/upgrade.md").takeScript("Versions")), "store_protocol")
 
 	checkMetrics(d)
 	checkAgentRestart(d)

@@ -49,7 +49,7 @@ func checkMetrics(d *deployment) {
 	waitForMatch(t, `^drainless_host_disk_request_seconds_count\{disk_id="[0-9a-f]{16}",operation="write"\} [1-9]`, d.scrapeAllNodes)
 	waitForMatch(t, `^drainless_store_accepted_writes_total [1-9]`, d.scrapeAllNodes)
 
-	manual := readRepositoryFile(t, "docs/monitoring.md")
+	manual := readRepositoryFile(t, "docs/metrics.md")
 	for _, text := range []string{readRepositoryFile(t, alertsPath), readRepositoryFile(t, dashboardPath), manual} {
 		for _, match := range regexp.MustCompile(`(drainless_\w+)(\{\w+=\\?"\w+\\?"\})?`).FindAllStringSubmatch(text, -1) {
 			series := regexp.QuoteMeta(match[1] + strings.ReplaceAll(match[2], `\`, ""))
@@ -57,7 +57,7 @@ func checkMetrics(d *deployment) {
 		}
 	}
 	for _, match := range regexp.MustCompile(`# TYPE (drainless_\w+)`).FindAllStringSubmatch(exposition, -1) {
-		require.True(t, strings.Contains(manual, "`"+match[1]+"`"), "docs/monitoring.md omits %s", match[1])
+		require.True(t, strings.Contains(manual, "`"+match[1]+"`"), "docs/metrics.md omits %s", match[1])
 	}
 	require.Contains(t, d.fetchPath("host", 1, "/metrics", http.Header{"Padding": {strings.Repeat("x", 16<<10)}}), "431")
 }

@@ -13,11 +13,11 @@ import (
 	"drainless/internal/testing/cluster/clustertest"
 )
 
-// TestReadmeCommands runs every command of the README and docs/reference.md. It gives
+// TestReadmeCommands runs every command of the README and docs/cli.md. It gives
 // make --dry-run: clustertest.Build has built the programs, package demo tests the
 // demo, and `make test` runs this test.
 func TestReadmeCommands(t *testing.T) {
-	for _, path := range []string{"README.md", "docs/reference.md"} {
+	for _, path := range []string{"README.md", "docs/cli.md"} {
 		t.Run(path, func(t *testing.T) {
 			s := newShell(t)
 			s.writeFile("Makefile", readRepositoryFile(t, "Makefile"))

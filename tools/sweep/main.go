@@ -1,5 +1,5 @@
 // Command sweep runs `drainless bench` over queue depth, storage latency and block
-// size, and reports the pause and the I/O stall of each cell. See docs/development/sweep.md.
+// size, and reports the pause and the I/O stall of each cell. See docs/development/other-benchmarks.md.
 package main
 
 import (

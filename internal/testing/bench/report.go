@@ -15,7 +15,7 @@ const (
 	LostGuest check.Kind = "lost_guest"
 )
 
-// Report is the result of a run. docs/development/benchmark.md describes each key.
+// Report is the result of a run. docs/development/benchmark.md describes the main keys.
 type Report struct {
 	Version        int      `json:"version"`
 	Scenario       string   `json:"scenario"`

@@ -1,6 +1,6 @@
 // Package qemu implements vmm.Driver for unmodified QEMU, over QMP. QEMU's own
 // migration stream carries memory and device state, and the handoff carries the
-// in-flight logs. docs/vms.md describes the design.
+// in-flight logs. docs/internals/qemu.md describes the design.
 //
 // Invariants:
 //   - QEMU starts with -S, and only Instance.Resume sends `cont`, except to undo a

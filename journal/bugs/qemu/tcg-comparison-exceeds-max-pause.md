@@ -1,6 +1,6 @@
 # A busy TCG guest pauses for longer than `--max-pause`
 
-**Found by** a tester (a model) of QEMU guests. A guest with 3 GiB that wrote 400 MB/s completed its migrations with pauses of 393 to 667 ms, without any fault. Release 1396873 paused it for 38 ms. [The docs](../../../docs/vms.md#missed-writes) have all figures.
+**Found by** a tester (a model) of QEMU guests. A guest with 3 GiB that wrote 400 MB/s completed its migrations with pauses of 393 to 667 ms, without any fault. Release 1396873 paused it for 38 ms. [The docs](../../details/qemu.md#missed-writes) have all figures.
 
 **Cause.** The [repair of missed writes](tcg-stale-page-on-11-1.md) reads and hashes every page that was sent twice while the guest is stopped. The pause deadline starts after that.
 

@@ -6,7 +6,7 @@ output_directory=$(cd "${1:?usage: build-debian.sh OUTPUT_DIRECTORY}" && pwd)
 [[ ! -e $output_directory/debian.qcow2 ]] || exit 0
 PATH=$PATH:/usr/sbin:/sbin
 for program in mmdebstrap mcopy mkfs.vfat mkfs.ext4 sfdisk qemu-img; do
-  command -v "$program" >/dev/null || { echo "$program is missing; see docs/vms.md for the packages" >&2; exit 1; }
+  command -v "$program" >/dev/null || { echo "$program is missing; see docs/development/testing.md for the packages" >&2; exit 1; }
 done
 ((EUID == 0)) || { echo "the image's file owners need root" >&2; exit 1; }
 work_directory=$(mktemp -d)

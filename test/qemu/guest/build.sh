@@ -16,7 +16,7 @@ cd "$work_directory"
 PATH=$PATH:/usr/sbin:/sbin
 
 for program in gcc fio cpio mkfs.ext4 e2fsck; do
-  command -v "$program" >/dev/null || { echo "$program is missing; see docs/vms.md for the packages" >&2; exit 1; }
+  command -v "$program" >/dev/null || { echo "$program is missing; see docs/development/testing.md for the packages" >&2; exit 1; }
 done
 
 packages=$output_directory/packages

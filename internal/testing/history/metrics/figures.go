@@ -1,5 +1,5 @@
 // Package metrics computes pauses, I/O stalls, latencies and throughput from
-// the guests' records. docs/development/history.md defines each figure.
+// the guests' records. docs/development/benchmark.md defines each figure.
 package metrics
 
 import (

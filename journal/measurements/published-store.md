@@ -1,7 +1,9 @@
-# Store performance
+# Published figures: the store
 
-[performance.md](../performance.md#store-throughput) has the current throughput on tmpfs, beside Ceph RBD.
-**On this page, only [large nodes](#large-nodes) and the stall beside another process have been measured on the current code.**
+These figures stood in the manual at commit 1f105c2. Each names the code that it measured, most of which has changed since. `docs/performance.md` has the current ones.
+
+performance.md has the current throughput on tmpfs, beside Ceph RBD.
+**On this page, only large nodes and the stall beside another process have been measured on the current code.**
 
 ## Conditions
 
@@ -32,7 +34,7 @@ The machine was otherwise idle. Each run's target comes from the fio and tmpfs r
 
 At depth 1 the syncs of the three replicas queue on the one device, and each blocking call wakes other threads of its node. That row is
 of commit 67eb6f4, on another such machine, and has two syncs per replica. The other rows have one. Random overwrites also make compaction read and rewrite live pages on that device.
-[journal/decisions/disk-path.md](../../journal/decisions/disk-path.md) has the designs that were tried.
+journal/decisions/disk-path.md has the designs that were tried.
 
 ### Sustained overwrites
 
@@ -76,7 +78,7 @@ go test -tags testhooks ./test/upgrade -v -run 60Percent -node-mib 15000 -overwr
 ```
 
 In `LargeNodes`, three nodes are 60% full of disks of 4 TiB. **Their initial data is not stored:** its blocks are holes, and the test computes their index pages at each read.
-One such disk takes 5,000 uniform reads and overwrites a second, beside a neighbor that writes 4 KiB at depth 1. The load is too short to start compaction, which [needs more memory](../internals/engine.md#sizing).
+One such disk takes 5,000 uniform reads and overwrites a second, beside a neighbor that writes 4 KiB at depth 1. The load is too short to start compaction, which needs more memory.
 
 | `LargeNodes` | Target | 4 TiB, idle | 20 TiB, shared |
 |---|---|---|---|
@@ -113,4 +115,4 @@ go test ./internal/store/link -run '^$' -bench IdleLinks -benchtime 1x
 
 `tools/ceph-baseline.sh` starts Debian's Ceph 16.2.15 on loopback, with three monitors, three BlueStore OSDs on tmpfs, three replicas and
 no authentication or encryption. It measures with fio, three times, and removes everything again. Its figures are in
-[performance.md](../performance.md#store-throughput).
+performance.md.

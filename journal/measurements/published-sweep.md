@@ -1,4 +1,6 @@
-# Pause by queue depth, storage latency and block size
+# Published figures: the sweep of depth, latency and block size
+
+These figures stood in the manual at commit 1f105c2. Each names the code that it measured, most of which has changed since. `docs/performance.md` has the current ones. The plot is `published-sweep.svg`.
 
 The sweep measures the pause and the I/O stall at depths of 1, 128 and 1,024, storage latencies of 0, 50 ms, 500 ms and 2 s, and block sizes
 of 4 and 128 KiB, beside `--handoff drain` and a control run.
@@ -13,7 +15,7 @@ the control run's, in **11 of the 24 cells**, by at most 62 ms.
 
 Commit ef61150, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs. All 120 runs were valid, without a violation or an I/O error.
 Times are in ms, slashes separate the three runs, and misses are bold. Carried is the median number of requests per handoff, in the run with the most.
-[performance.md](../performance.md) has the plot.
+performance.md has the plot.
 
 | Block | Depth | Latency | Round trip | Saturated | Carried | Pause p99 | Drain: pause p99 | I/O stall p99 | Control: I/O stall p99 | Drain: I/O stall p99 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -64,7 +66,7 @@ make bench-sweep    # about 30 minutes on 32 CPUs
 make bench-sweep SWEEP_FLAGS='-passes control,drainless -cells 50ms-4KiB'
 ```
 
-Each of the 24 cells is a [benchmark](benchmark.md) scenario of 100 handoffs: four VMs, each alone on a host, move at once, 25 times. A VM keeps its
+Each of the 24 cells is a benchmark scenario of 100 handoffs: four VMs, each alone on a host, move at once, 25 times. A VM keeps its
 depth full with half reads and half writes (Zipf 0.7 over 256 MiB), and dirties 4 MiB/s besides. Its memory is 16 MiB plus a third more than its buffers.
 There are eight hosts and five store nodes, all real processes, with default settings and the store on tmpfs. Every run's history is checked.
 

@@ -1,4 +1,6 @@
-# Separate machines
+# Published figures: separate machines
+
+These figures stood in the manual at commit 1f105c2. Each names the code that it measured, most of which has changed since. `docs/performance.md` has the current ones.
 
 These figures are from commit `ef61150`, with every node and guest a real process and TLS on. The
 machines were virtual (AMD EPYC, Linux 7.3, ext4, 4 GiB of memory per core), and shared their physical
@@ -56,7 +58,7 @@ pauses must begin within 100 ms, and one to three began later.
 
 Every late guest was a database. That fits a known limit: on a saturated link, a guest whose burst needs one
 more pre-copy round pauses over 100 ms late. The results depend on the set of machines, as the
-[journal](../../journal/measurements/separate-machines.md#the-barrier) shows.
+journal shows.
 
 The machines were prepared in two ways:
 
@@ -128,10 +130,10 @@ Every fault fell inside the wave. A partition lasted 9 s.
 
 ## Deployment and runbook
 
-[deployment.md](../install.md) was followed on three machines, two with the Debian package and one with the tarball. A
+deployment.md was followed on three machines, two with the Debian package and one with the tarball. A
 fourth joined as a store node and host, and the operator had a fifth. systemd 252 ran as PID 1 of a namespace on each of
 the four, and killing it stood in for a power-off. A wave over all four hosts finished, and these procedures of the
-[runbook](../operations.md) worked as written. No history was checked; the guests' counters showed no failed request.
+runbook worked as written. No history was checked; the guests' counters showed no failed request.
 
 | Procedure | Case |
 |---|---|
@@ -143,7 +145,7 @@ the four, and killing it stood in for a power-off. A wave over all four hosts fi
 ## Repeating the runs
 
 Copy `bin/`, the scenario and one certificate authority to every machine, and run the same command on each
-with its own `--machine-index`. [benchmark.md](benchmark.md#separate-machines) has the details.
+with its own `--machine-index`. benchmark.md has the details.
 
 ```
 drainless pki init --authority-directory ca
