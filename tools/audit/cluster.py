@@ -48,10 +48,17 @@ class Cluster:
         self.directory = directory
         self.history_directory = directory / "history"
         self.confirmation_count = 0
+        self.connection_flags = [f"--cluster-directory={directory / 'cluster'}"]
+
+    def start_nodes(self, host_count: int, store_count: int, controller_count: int) -> None:
+        counts = f"--hosts {host_count} --stores {store_count} --controllers {controller_count}"
+        self.run_command(f"cluster up {counts} --storage-latency 30ms --history history")
+
+    def stop_nodes(self) -> None:
+        self.try_command("cluster down")
 
     def try_command(self, command: str) -> subprocess.CompletedProcess[str]:
-        arguments: list[str | Path] = [self.binary, *command.split(), "--output", "json"]
-        arguments += ["--cluster-directory", self.directory / "cluster"]
+        arguments: list[str | Path] = [self.binary, *command.split(), "--output", "json", *self.connection_flags]
         with (self.directory / "output.txt").open("a") as log:
             print(f"{time.time():.3f} drainless {command}", file=log, flush=True)
             try:
@@ -60,7 +67,8 @@ class Cluster:
                 )
             except subprocess.TimeoutExpired as error:
                 raise AuditError(f"`drainless {command}` did not return within {TIMEOUT_S} s: {error.stderr!r}") from error
-            log.write(result.stderr)
+            if result.stderr or result.returncode != 0:
+                print(f"{time.time():.3f} code {result.returncode} from drainless {command}: {result.stderr.rstrip()}", file=log)
         return result
 
     def run_command(self, command: str) -> Any:
@@ -120,13 +128,15 @@ class Cluster:
         processes = {int(name): _read_arguments(int(name)) for name in os.listdir("/proc") if name.isdigit()}
         return {pid: arguments[1] for pid, arguments in processes.items() if arguments[2:] and arguments[2].startswith(prefix)}
 
-    def cut_power(self, host: str) -> None:
-        """Ends the guests and the runtime directory. The agent stays stopped until `restore_power`."""
+    def cut_power(self, host: str) -> list[str]:
+        """Ends the guests, whose names it returns, and the runtime directory. The agent stays stopped until `restore_power`."""
         self.signal_node(host, signal.SIGSTOP)
-        for pid in self.list_guests(host):
+        guests = self.list_guests(host)
+        for pid in guests:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
         shutil.rmtree(self._get_runtime_directory(host))
+        return list(guests.values())
 
     def restore_power(self, host: str) -> None:
         """Lets the supervisor start a new agent, which has a new boot id."""

@@ -9,6 +9,7 @@ from checker import CheckedHistory, check_history, read_history
 from cluster import AuditError, Cluster, wait_until
 from findings import Findings
 from guests import Boot, check_boot_ends, check_boot_overlap
+from snapshots import BLOCK_BYTES
 
 HOSTS = [f"host-{index}" for index in range(4)]
 CONTROLLERS = [f"controller-{index}" for index in range(3)]
@@ -24,9 +25,9 @@ class Session(ABC):
 
     store_count = 4
 
-    def __init__(self, cluster: Cluster, seed: int) -> None:
-        self.cluster = cluster
-        self.run_command = cluster.run_command
+    def __init__(self, binary: Path, directory: Path, seed: int) -> None:
+        self.cluster = self.create_cluster(binary, directory)
+        self.run_command = self.cluster.run_command
         self.stores = [f"store-{index}" for index in range(self.store_count)]
         self.random = random.Random(seed)
         self.findings = Findings()
@@ -35,13 +36,15 @@ class Session(ABC):
         self.permitted_losses: set[tuple[str, int]] = set()
         self.wrong_confirmations: set[tuple[str, int]] = set()
 
+    def create_cluster(self, binary: Path, directory: Path) -> Cluster:
+        return Cluster(binary, directory)
+
     @abstractmethod
     def run_steps(self) -> None:
         """Starts the cluster and operates it."""
 
     def start_cluster(self) -> None:
-        counts = f"--hosts {len(HOSTS)} --stores {len(self.stores)} --controllers {len(CONTROLLERS)}"
-        self.run_command(f"cluster up {counts} --storage-latency 30ms --history history")
+        self.cluster.start_nodes(len(HOSTS), len(self.stores), len(CONTROLLERS))
 
     def run_and_check_steps(self, *steps: Callable[[], None]) -> None:
         for step in steps:
@@ -103,8 +106,12 @@ class Session(ABC):
         attachments = " ".join(f"--attach {disk['name']}" for disk in disks)
         workload = "--memory 16MiB --queues 1 --iops 0 --flush-ratio 0 --read-ratio 1 --access sequential"
         self.run_command(f"vm create reader --vmm standin {workload} {attachments}")
-        self.wait_for_completions("reader", 4 * len(disks) * DISK_BLOCK_COUNT)
+        self.wait_for_completions("reader", 4 * len(disks) * max(disk["size_bytes"] for disk in disks) // BLOCK_BYTES)
         self.run_command("vm stop reader")
+
+    def check_records(self) -> None:
+        """Runs after the cluster has stopped."""
+        self.check_boots(check_history(read_history(self.cluster.binary, self.cluster.history_directory), self.findings))
 
     def check_boots(self, checked: CheckedHistory) -> None:
         def select_boots(copies: set[tuple[str, int]]) -> list[Boot]:
@@ -115,17 +122,17 @@ class Session(ABC):
 
 
 def run_session(session_type: type[Session], binary: Path, directory: Path, seed: int) -> Findings:
-    cluster = Cluster(binary, directory)
-    session = session_type(cluster, seed)
+    session = session_type(binary, directory, seed)
+    cluster = session.cluster
     try:
         session.run_steps()
     except AuditError as error:
         session.findings.add("failed_step", str(error))
         return session.findings
     finally:
-        cluster.try_command("cluster down")
+        cluster.stop_nodes()
         session.findings.notes.append(f"{cluster.confirmation_count} confirmations of the controllers' records")
-    session.check_boots(check_history(read_history(binary, cluster.history_directory), session.findings))
+    session.check_records()
     for log in (directory / "cluster" / "logs").iterdir():
         session.findings.require("\npanic: " not in log.read_text(), "crash", f"{log} has a panic")
     return session.findings

@@ -3,14 +3,17 @@
 import itertools
 import math
 import random
+import struct
 import unittest
 
 from findings import Findings
 from guests import POSITION_STEP, Boot, Request
+from linux_session import find_snapshot_error
 from quorums import check_write_quorums
 from records import Epoch, History, ReplicaRecord
 from registers import INITIAL_VALUE, check_registers
 from replicas import check_fences, check_rebuilds
+from snapshots import BLOCK_BYTES, Snapshot, build_block, check_snapshots, parse_stamps
 
 
 def make_write(write_id: str, start: float, end: float) -> Request:
@@ -110,3 +113,41 @@ class ReplicaTest(unittest.TestCase):
             findings = Findings()
             check_write_quorums(History(segments={("disk", 0): records}), [Boot("vm", "vm", 1, 0, requests=[write])], findings)
             self.assertEqual(not findings.counts, is_valid, records)
+
+
+class SnapshotTest(unittest.TestCase):
+    def test_snapshot_needs_one_instant_of_its_command(self) -> None:
+        def make_timed(write_id: str, disk_id: str, start_ns: int, end_ns: int) -> Request:
+            return Request(write_id, "write", disk_id, 0, 1, 0, True, start_ns, 0, end_ns=end_ns)
+
+        writes = [make_timed("a", "log", 10, 20), make_timed("b", "log", 30, 40), make_timed("c", "data", 50, 60)]
+        for start_ns, end_ns, log_value, data_value, is_valid in (
+            (25, 70, "a", "zero", True),
+            (25, 70, "b", "zero", True),
+            (25, 70, "b", "c", True),
+            (25, 70, "a", "c", False),
+            (25, 70, "zero", "zero", False),
+            (25, 45, "b", "c", False),
+            (25, 70, "c", "c", False),
+            (25, 70, "b", "corrupt", False),
+        ):
+            findings, snapshot = Findings(), Snapshot("s", start_ns, end_ns, {"log": [log_value], "data": [data_value]})
+            check_snapshots([snapshot], [Boot("vm", "vm", 1, 0, requests=writes)], findings)
+            self.assertEqual(not findings.counts, is_valid, snapshot)
+
+    def test_damaged_or_misplaced_block_is_corrupt(self) -> None:
+        block = build_block(0xAB, 0, 3 << 40 | 7).ljust(BLOCK_BYTES)
+        self.assertEqual(parse_stamps(block + block + bytes(BLOCK_BYTES), "ab"), ["3:7", "corrupt", "zero"])
+        self.assertEqual(parse_stamps(block[:2048] + bytes(2048), "ab"), ["corrupt"])
+
+    def test_verifier_image_needs_adjacent_passes(self) -> None:
+        def build_image(*thread_passes: list[int]) -> bytes:
+            passes = [*itertools.chain(*thread_passes), *[8, 9, 6, 7] * (8 - len(thread_passes))]
+            words = [number << 32 | block << 16 | index for block, number in enumerate(passes) for index in range(512)]
+            return struct.pack(f"<{len(words)}Q", *words)
+
+        self.assertFalse(find_snapshot_error(build_image([8, 9, 10, 7]), 9))
+        self.assertTrue(find_snapshot_error(build_image([8, 9, 10, 7]), 10))
+        self.assertTrue(find_snapshot_error(build_image([8, 9, 10, 11]), 9))
+        self.assertTrue(find_snapshot_error(build_image([8, 9, 10, 3]), 9))
+        self.assertTrue(find_snapshot_error(build_image()[:-1] + b"x", 9))
