@@ -87,6 +87,14 @@ func (d domainVM) recordSavedImage(h *host, report *nodepb.CopyReport) {
 	}
 }
 
+func (e snapshotsEnvironment) KeepSavedImage(diskID uint64, issueGrants func()) {
+	v := e.c.disks[diskID].vm
+	isCurrent := v != nil && v.SavedImageId != 0 && v.SavedGrantNumber == v.LastGrantNumber
+	if issueGrants(); isCurrent {
+		v.edit().SavedGrantNumber = v.LastGrantNumber
+	}
+}
+
 // withholdFromWave returns action, unless that would let a drain move a VM that only the operator's control plane may move.
 func (d domainVM) withholdFromWave(action lifecycle.Action) lifecycle.Action {
 	v := d.vm

@@ -246,7 +246,7 @@ func (c *creation) startTask() (err error) {
 		}
 		disks = append(disks, d)
 	}
-	if c.task, err = m.grantTask(disks, c.Queue); err != nil {
+	if m.config.KeepSavedImage(disks[0].Id, func() { c.task, err = m.grantTask(disks, c.Queue) }); err != nil {
 		return err
 	}
 	for _, grant := range c.task.grants {

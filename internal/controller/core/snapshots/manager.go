@@ -44,6 +44,8 @@ type Environment interface {
 	AddIncompleteDisk(name string, sizeBytes, dataBytes uint64) (*segments.Disk, error)
 	// EndOverdueGrant ends the grant of an import or export that is no longer renewed.
 	EndOverdueGrant(diskID uint64)
+	// KeepSavedImage runs issueGrants, whose grants write no data. A current saved image of the disk's VM stays current.
+	KeepSavedImage(diskID uint64, issueGrants func())
 	Send(session uint64, command *nodepb.StoreCommand)
 	Notify(topic apicall.Topic)
 }
