@@ -922,7 +922,9 @@ type RevokeCertificatesRequest struct {
 	Role string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Hexadecimal. Empty revokes every certificate of this role and name that was issued until now.
-	SerialNumber  string `protobuf:"bytes,3,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
+	SerialNumber string `protobuf:"bytes,3,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
+	// Accepts the name of a host or store node that the cluster does not have, and a node's name with another role.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +978,13 @@ func (x *RevokeCertificatesRequest) GetSerialNumber() string {
 		return x.SerialNumber
 	}
 	return ""
+}
+
+func (x *RevokeCertificatesRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type RevokeCertificatesResponse struct {
@@ -1090,11 +1099,12 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\tis_leader\x18\x03 \x01(\bR\bisLeader\x12!\n" +
 	"\fis_connected\x18\x04 \x01(\bR\visConnected\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x05 \x01(\rR\tnodeCount\"h\n" +
+	"node_count\x18\x05 \x01(\rR\tnodeCount\"~\n" +
 	"\x19RevokeCertificatesRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
-	"\rserial_number\x18\x03 \x01(\tR\fserialNumber\"\x1c\n" +
+	"\rserial_number\x18\x03 \x01(\tR\fserialNumber\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"\x1c\n" +
 	"\x1aRevokeCertificatesResponse*\xb3\x01\n" +
 	"\fRecordsState\x12\x1d\n" +
 	"\x19RECORDS_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +

@@ -12,6 +12,7 @@ import (
 func newPKIRevokeCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("revoke ROLE NAME", "Make every node refuse the certificates that a host, store, operator or viewer has had until now")
 	serialNumber := command.Flags().String("serial", "", "revoke only the certificate with this hexadecimal serial number, as in the audit log, whatever its role and name")
+	isForced := command.Flags().Bool("force", false, "accept a host or store node that the cluster does not have, or a node's name with another role")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		identity, err := parseIdentity(arguments)
 		if err != nil {
@@ -20,7 +21,7 @@ func newPKIRevokeCommand() *cobra.Command {
 		if command.Flags().Changed("serial") && *serialNumber == "" {
 			return FormatUsageError("--serial is empty")
 		}
-		request := &apiv1.RevokeCertificatesRequest{Role: string(identity.Role), Name: identity.Name, SerialNumber: *serialNumber}
+		request := &apiv1.RevokeCertificatesRequest{Role: string(identity.Role), Name: identity.Name, SerialNumber: *serialNumber, Force: *isForced}
 		if _, err := client.RevokeCertificates(command.Context(), request); err != nil {
 			return err
 		}

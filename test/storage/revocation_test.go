@@ -67,12 +67,17 @@ func TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore(t *testing.T)
 		"controller controller-0":       "has the grant key",
 		"operator bob --serial=unknown": "hexadecimal digits",
 		"operator bob --serial=":        "--serial is empty",
+		"store STORE-0":                 "but has store store-0",
+		"host store-0":                  "but has store store-0",
+		"operator store-0":              "but has store store-0",
+		"store absent":                  "has no store absent",
 		"guest bob":                     `role "guest" is invalid`,
 	} {
 		output, err := c.tryCommandAs(directory, strings.Fields("pki revoke "+command)...)
 		require.Error(t, err)
 		require.Contains(t, output, expectedError)
 	}
+	c.RunCommand("pki", "revoke", "store", "absent", "--force")
 	c.RunCommand("pki", "revoke", "operator", "alice", "--serial=1")
 	_, err := c.tryCommandAs(directory, "disk", "list")
 	require.NoError(t, err, "another certificate was revoked")

@@ -94,6 +94,11 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 		if err := c.Features.CheckEnabled(feature.Records4, "`pki revoke`"); err != nil {
 			return nil, err
 		}
+		if request.SerialNumber == "" && !request.Force {
+			if err := c.Machines.CheckRevokedName(entry.Identity); err != nil {
+				return nil, err
+			}
+		}
 		c.Machines.GetRevocations().AddEntry(entry)
 		return &apiv1.RevokeCertificatesResponse{}, nil
 	})

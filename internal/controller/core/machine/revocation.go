@@ -2,7 +2,13 @@ package machine
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
@@ -38,6 +44,30 @@ func (r *Revocations) revokeHost(h *record.Host, now time.Time) {
 	identity := pki.Identity{Role: pki.RoleHost, Name: h.Name}
 	extended := r.byIdentity[identity].Extend(pki.CertificateID{SerialNumber: h.CertificateSerialNumber, NotBeforeUnix: h.CertificateNotBeforeUnix}, now)
 	r.AddEntry(pki.RevocationEntry{Identity: identity, Revocation: extended})
+}
+
+// CheckRevokedName returns an error if identity is probably mistyped, so that its revocation would exclude no node.
+func (r *Registry) CheckRevokedName(identity pki.Identity) error {
+	var similarNodes []string
+	for role, names := range map[pki.Role][]string{pki.RoleHost: slices.Collect(maps.Keys(r.hosts)), pki.RoleStore: r.config.Storage.GetStores().Keys()} {
+		for _, name := range names {
+			if role == identity.Role && name == identity.Name {
+				return nil
+			} else if strings.EqualFold(name, identity.Name) {
+				similarNodes = append(similarNodes, fmt.Sprint(role, " ", name))
+			}
+		}
+	}
+	slices.Sort(similarNodes)
+	const remedy = "nothing was revoked; use --force if a certificate has exactly this role and name"
+	switch _, isRevoked := r.revocations.byIdentity[identity]; {
+	case isRevoked:
+	case len(similarNodes) > 0:
+		return status.Errorf(codes.NotFound, "the cluster does not know %s %s, but has %s; %s", identity.Role, identity.Name, strings.Join(similarNodes, " and "), remedy)
+	case identity.Role == pki.RoleHost || identity.Role == pki.RoleStore:
+		return status.Errorf(codes.NotFound, "the cluster has no %s %s; %s", identity.Role, identity.Name, remedy)
+	}
+	return nil
 }
 
 // AddEntry writes nothing if the records already have entry.
