@@ -903,6 +903,7 @@ func (x *DiskImpact) GetBystanderImpact() *BystanderImpact {
 }
 
 // DiskBaseline describes a VM's reads and writes in up to 10 s in which its host had no migration.
+// If the VM had completed none before an attempt, it describes the second after that attempt's DiskImpact.
 type DiskBaseline struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	StallNs          int64                  `protobuf:"varint,1,opt,name=stall_ns,json=stallNs,proto3" json:"stall_ns,omitempty"`

@@ -125,6 +125,31 @@ func TestStorageThatWasSlowDelaysNoRequestOfAMigration(t *testing.T) {
 	require.Zero(t, delayedCount)
 }
 
+func TestSlowStorageDelaysNoRequestOfAVMThatStartsItsWorkloadInPrecopy(t *testing.T) {
+	c := startCluster(t, cluster.Config{EnableFaults: true})
+	spec := c.GetVM("db").Spec
+	c.runLine("vm delete db --force")
+	spec.Name, spec.Disks[0].Name, spec.GetStandin().WaitForStart = "late", "", true
+	_, err := c.Operator.CreateVm(t.Context(), &apiv1.CreateVmRequest{Spec: spec, Host: "host-0", Wait: true})
+	require.NoError(t, err)
+	c.setStorageLatency(t, fault.StorageLatency{Latency: 250 * time.Millisecond})
+	isInPrecopy, hasRequests := make(chan struct{}), make(chan struct{})
+	c.OnPhase(fault.PhasePrecopy, func() {
+		close(isInPrecopy)
+		<-hasRequests
+	})
+	_, err = c.Operator.MigrateVm(t.Context(), &apiv1.MigrateVmRequest{Name: "late", Destination: "host-1", Options: &apiv1.HandoffOptions{MaxPauseNs: int64(time.Minute)}})
+	require.NoError(t, err)
+	<-isInPrecopy
+	c.ControlGuest("late", apiv1.GuestAction_GUEST_ACTION_START_WORKLOAD)
+	c.WaitForRequests("late", 50)
+	close(hasRequests)
+	migration := c.waitForDiskImpact(t)
+	require.Positive(t, migration.DiskImpact.SlowRequestCount)
+	delayedCount, _ := migration.GetDelayedRequests()
+	require.Zero(t, delayedCount)
+}
+
 func TestHeavyThrottlingHaltsAWave(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	c.runLine("vm delete db --force")

@@ -25,6 +25,8 @@ type diskSampler struct {
 	isHostMigrating         bool
 	// bystanderImpact waits for the instance's next apiv1.DiskImpact.
 	bystanderImpact *apiv1.BystanderImpact
+	// unreportedImpact is complete, and waits for the VM's first sample.
+	unreportedImpact *apiv1.DiskImpact
 }
 
 // getBaseline returns the sum of the latest samples. Their number is the one with the
