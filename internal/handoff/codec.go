@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
+
+	"drainless/internal/rpc/nodepb"
 )
 
 // RecordFormatVersion is the version of a saved Record.
@@ -49,6 +51,7 @@ func DecodeRecord(data []byte) (*Record, error) {
 	if !record.isConsistent() {
 		return nil, errors.New("VM record has fields that contradict its state")
 	}
+	record.IsDroppedByRestart = nodepb.UpgradeDroppedFlag(record.IsDroppedByRestart, record.EndReason)
 	return record, nil
 }
 

@@ -670,6 +670,8 @@ type Record struct {
 	IsStopping   bool   `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	EndReason    string `protobuf:"bytes,11,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
 	HasEndedHere bool   `protobuf:"varint,12,opt,name=has_ended_here,json=hasEndedHere,proto3" json:"has_ended_here,omitempty"`
+	// As in CopyReport.
+	IsDroppedByRestart bool `protobuf:"varint,200,opt,name=is_dropped_by_restart,json=isDroppedByRestart,proto3" json:"is_dropped_by_restart,omitempty"`
 	// What the VMM knew when the running copy exited.
 	EndState              v1.GuestState    `protobuf:"varint,17,opt,name=end_state,json=endState,proto3,enum=drainless.v1.GuestState" json:"end_state,omitempty"`
 	EndDetail             string           `protobuf:"bytes,18,opt,name=end_detail,json=endDetail,proto3" json:"end_detail,omitempty"`
@@ -830,6 +832,13 @@ func (x *Record) GetEndReason() string {
 func (x *Record) GetHasEndedHere() bool {
 	if x != nil {
 		return x.HasEndedHere
+	}
+	return false
+}
+
+func (x *Record) GetIsDroppedByRestart() bool {
+	if x != nil {
+		return x.IsDroppedByRestart
 	}
 	return false
 }
@@ -1155,7 +1164,7 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x03tag\x18\x06 \x01(\x06R\x03tag\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe7\a\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9b\b\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1f\n" +
@@ -1179,7 +1188,8 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"isStopping\x12\x1d\n" +
 	"\n" +
 	"end_reason\x18\v \x01(\tR\tendReason\x12$\n" +
-	"\x0ehas_ended_here\x18\f \x01(\bR\fhasEndedHere\x125\n" +
+	"\x0ehas_ended_here\x18\f \x01(\bR\fhasEndedHere\x122\n" +
+	"\x15is_dropped_by_restart\x18\xc8\x01 \x01(\bR\x12isDroppedByRestart\x125\n" +
 	"\tend_state\x18\x11 \x01(\x0e2\x18.drainless.v1.GuestStateR\bendState\x12\x1d\n" +
 	"\n" +
 	"end_detail\x18\x12 \x01(\tR\tendDetail\x12A\n" +

@@ -130,6 +130,7 @@ func (m *Machine) Restore(record *Record, adopted Copy) {
 	switch record.State {
 	case stateStarting, stateIncoming:
 		m.clearCopy(nodepb.AgentRestartReason)
+		record.IsDroppedByRestart = true
 		m.saveRecord()
 	case stateRunning:
 		switch {
@@ -181,7 +182,7 @@ func (m *Machine) createCopy(assignment *nodepb.Assignment, source *Peer, prepar
 	m.record.GrantNumber = assignment.GrantNumber
 	m.record.AttemptId = assignment.AttemptId
 	m.record.Source = source
-	m.record.EndReason, m.record.HasEndedHere = "", false
+	m.record.EndReason, m.record.HasEndedHere, m.record.IsDroppedByRestart = "", false, false
 	m.record.EndState, m.record.EndDetail = apiv1.GuestState_GUEST_STATE_UNSPECIFIED, ""
 	m.saveRecord()
 

@@ -21,6 +21,7 @@ func (m *Machine) GetReport() *nodepb.CopyReport {
 		Reason:       record.EndReason,
 		HasEndedHere: record.HasEndedHere,
 
+		IsDroppedByRestart:       record.IsDroppedByRestart,
 		ForwardedCompletionCount: record.ForwardedCompletionCount,
 		IsFirstStepPending:       record.State == stateRunning && record.LoadUnixNs != 0,
 		ResumeDelayNs:            record.ResumeDelayNs,
@@ -67,7 +68,7 @@ func (m *Machine) GetResults() []*apiv1.AttemptResult { return slices.Clone(m.re
 func (m *Machine) AddToHello(hello *nodepb.HostHello) {
 	hello.Results = append(hello.Results, m.GetResults()...)
 	hello.HighestTerm = max(hello.HighestTerm, m.record.Term)
-	if report := m.GetReport(); m.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 || m.record.EndReason == nodepb.AgentRestartReason {
+	if report := m.GetReport(); m.GetCopy() != nil || report.HasEndedHere || len(report.UnacknowledgedPeers) > 0 || report.IsDroppedByRestart {
 		hello.Copies = append(hello.Copies, report)
 	}
 }

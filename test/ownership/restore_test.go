@@ -1,8 +1,10 @@
 package ownership
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -69,6 +71,28 @@ func TestDiskOfAVMThatTheBackupLacksIsNotDeleted(t *testing.T) {
 	c.WaitUntil("the VM is adopted", func() bool { return strings.Contains(c.runLine("vm list"), "web") })
 	c.requireFailure("disk delete used", `attached to VM "web"`)
 	c.requireProgress("web")
+}
+
+func TestAdoptedVMKeepsAnUpdateThatItsRestartedAgentHasSaved(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.runLine("controller backup " + backupPath)
+	c.runLine("vm create late --host host-1 --max-pause 3s" + smallVMFlags)
+	c.runLine("vm update late --label tier=updated-label")
+	host := c.GetNode("host-1")
+	c.WaitUntil("the agent has saved the label", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(host.RuntimeDirectory, "copies", "*", "assignment"))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			contents, _ := os.ReadFile(path)
+			return bytes.Contains(contents, []byte("updated-label"))
+		})
+	})
+	host.Kill()
+	c.restoreController(backupPath)
+	c.startNode(host.Name)
+	c.WaitUntil("the VM is adopted", func() bool { return strings.Contains(c.runLine("vm list"), "late") })
+	require.Equal(t, map[string]string{"tier": "updated-label"}, c.GetVM("late").Labels)
+	require.EqualValues(t, 3*time.Second, c.GetVM("late").MaxPauseNs)
 }
 
 func TestCopyDoesNotDisplaceAFrozenStoreNode(t *testing.T) {

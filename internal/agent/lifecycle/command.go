@@ -47,6 +47,10 @@ func BindCommand(hostName string, command *nodepb.HostCommand, reply handoff.Rep
 		return body.ConfigureDisks.VmId, bindDiskCommand(hostName, reply, func(current *Instance) {
 			current.configureDisks(body.ConfigureDisks, func(err error) { reply(handoff.NewReply(err)) })
 		})
+	case *nodepb.HostCommand_SaveVmSettings:
+		return body.SaveVmSettings.VmId, bindDiskCommand(hostName, reply, func(current *Instance) {
+			current.saveSettings(body.SaveVmSettings.Settings, func(err error) { reply(handoff.NewReply(err)) })
+		})
 	case *nodepb.HostCommand_AddDisk:
 		return body.AddDisk.VmId, bindDiskCommand(hostName, reply, func(current *Instance) {
 			current.addDisk(body.AddDisk, func(err error) { reply(handoff.NewReply(err)) })

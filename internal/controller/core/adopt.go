@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -198,12 +199,13 @@ func (c *Core) verifyGrants(v *vm, h *host, reply *nodepb.CommandReply) (isValid
 // adoptVM writes the records of a VM and its disks in one group, and moves the placeholder's reporters to it.
 func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) error {
 	report := h.reports[placeholder.Spec.Id]
-	diskRecords, err := c.verifyAssignment(h, report, assignment)
-	if err != nil {
+	spec, settings := proto.CloneOf(cmp.Or(assignment.GetSpec(), &apiv1.VmSpec{})), extractSettings(assignment)
+	spec.Pool, spec.Group = settings.Pool, settings.Group
+	diskRecords, err := c.verifyAssignment(h, report, spec, assignment.GetDisks())
+	if err = cmp.Or(err, validateSettings(settings)); err != nil {
 		return err
 	}
 	testhook.MarkBranch("controller.adopted_vm")
-	spec := proto.CloneOf(assignment.Spec)
 	if _, isTaken := c.vmsByName.Get(spec.Name); isTaken {
 		spec.Name = formatUniqueName(spec.Name, spec.Id)
 	}
@@ -219,8 +221,8 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 		spec.ListStoreDisks()[index].Name, spec.ListStoreDisks()[index].PlugState = c.disks[value.Id].Name, diskPlugged
 	}
 	v := c.addVM(&record.Vm{
-		Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), IsActive: true, AutoRestart: assignment.AutoRestart,
-		Owner: h.getFacts(placeholder).GetHolder(),
+		Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), IsActive: true, Owner: h.getFacts(placeholder).GetHolder(),
+		Labels: settings.Labels, MaxPauseNs: settings.MaxPauseNs, MaxThrottle: settings.MaxThrottle, AutoRestart: settings.AutoRestart,
 	})
 	c.attachDisks(v)
 	c.writes.Create(v.Vm)
@@ -238,10 +240,9 @@ func formatUniqueName(name string, id uint64) string {
 
 // verifyAssignment returns the records of the assignment's disks. The spec is only the host's
 // word, so each disk needs a signed grant for the reported copy that no record has superseded.
-func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, assignment *nodepb.Assignment) (diskRecords []*record.Disk, err error) {
-	spec := assignment.GetSpec()
-	if spec.GetId() != report.VmId || len(assignment.GetDisks()) != len(spec.ListStoreDisks()) {
-		return nil, fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", text.FormatID(spec.GetId()), len(assignment.GetDisks()), len(spec.ListStoreDisks()))
+func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, spec *apiv1.VmSpec, diskAssignments []*nodepb.DiskAssignment) (diskRecords []*record.Disk, err error) {
+	if spec.GetId() != report.VmId || len(diskAssignments) != len(spec.ListStoreDisks()) {
+		return nil, fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", text.FormatID(spec.GetId()), len(diskAssignments), len(spec.ListStoreDisks()))
 	}
 	if err := c.validateSpecLimits(spec); err != nil {
 		return nil, err
@@ -251,7 +252,7 @@ func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, assignment *
 			return nil, err
 		}
 		switch known := c.disks[diskSpec.Id]; {
-		case !c.isGrantOfCopy(assignment.Disks[index].Grant, diskSpec.Id, h, report):
+		case !c.isGrantOfCopy(diskAssignments[index].Grant, diskSpec.Id, h, report):
 			return nil, fmt.Errorf("disk %q has no signed grant %d for this boot of %s", diskSpec.Name, report.GrantNumber, h.Name)
 		case slices.ContainsFunc(diskRecords, func(other *record.Disk) bool { return other.Id == diskSpec.Id }):
 			return nil, fmt.Errorf("the VM names disk %q twice", diskSpec.Name)
@@ -264,7 +265,7 @@ func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, assignment *
 		}
 		value := &record.Disk{Id: diskSpec.Id, Name: diskSpec.Name, SizeBytes: diskSpec.SizeBytes, CreateUnixNs: c.clock.Now().UnixNano()}
 		value.MaxIops, value.MaxBytesPerSecond = diskSpec.MaxIops, diskSpec.MaxBytesPerSecond
-		if err := c.storage.RestoreSegments(value, assignment.Disks[index].Segments); err != nil {
+		if err := c.storage.RestoreSegments(value, diskAssignments[index].Segments); err != nil {
 			return nil, err
 		}
 		diskRecords = append(diskRecords, value)

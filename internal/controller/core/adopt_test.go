@@ -55,6 +55,57 @@ func TestVMCreatedAfterTheBackupIsAdoptedDespiteACrashAtEachStep(t *testing.T) {
 	}
 }
 
+func TestAdoptedVMKeepsItsSettings(t *testing.T) {
+	update := func(c *coretest.Cluster) {
+		coretest.MustCall(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{
+			Name: "late", Labels: map[string]string{"tier": "gold"}, RemovedLabels: []string{"tenant"}, MaxPauseNs: new(int64(time.Second)), MaxThrottle: new(0.25), AutoRestart: new(false),
+		})
+	}
+	for name, change := range map[string]func(*coretest.Cluster){
+		"no update": func(*coretest.Cluster) {},
+		"update":    update,
+		"pool and group": func(c *coretest.Cluster) {
+			coretest.MustCall(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{Name: "late", Pool: new("fast"), Group: new("replicas")})
+		},
+		"update before a migration": func(c *coretest.Cluster) {
+			update(c)
+			c.MigrateVM("late", "host-1")
+		},
+		"update during a migration": func(c *coretest.Cluster) {
+			c.StartMigration("late", "host-1")
+			c.WaitUntil("the attempt is open", func() bool { return c.GetVM("late").MigrationId != 0 })
+			update(c)
+		},
+		"update while the host is disconnected, and a failover": func(c *coretest.Cluster) {
+			c.SetReachable(c.Hosts[0], false)
+			update(c)
+			c.RestartController(0)
+			c.SetReachable(c.Hosts[0], true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, 1, 3, 3)
+			c.Hosts[2].Labels = map[string]string{"pool": "fast"}
+			c.ReconnectHosts()
+			backup := c.TakeSnapshot()
+			coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{
+				Spec: coretest.NewSpec("late"), Host: "host-0", Wait: true,
+				Labels: map[string]string{"tenant": "a"}, MaxPauseNs: int64(time.Minute), MaxThrottle: new(0.5), AutoRestart: true,
+			})
+			change(c)
+			c.Sleep(time.Second)
+			getSettings := func() []any {
+				view := c.GetVM("late")
+				return []any{view.Spec.Pool, view.Spec.Group, view.Labels, view.MaxPauseNs, view.MaxThrottle, view.AutoRestart}
+			}
+			expected := getSettings()
+			c.RestoreEtcd(backup)
+			c.WaitForVMCount(1)
+			require.Equal(t, expected, getSettings())
+		})
+	}
+}
+
 func TestVMIsAdoptedDuringItsHandoff(t *testing.T) {
 	for _, kind := range []handoff.Kind{handoff.Kind_KIND_PREPARE, handoff.Kind_KIND_STATE, handoff.Kind_KIND_COMMIT} {
 		c := coretest.NewCluster(t, 1, 2, 3)
@@ -136,6 +187,7 @@ func TestAssignmentWithoutACurrentGrantIsNotAdopted(t *testing.T) {
 		"has no signed configuration": {change: func(a *nodepb.Assignment) { a.Spec.Disks[0].SizeBytes *= 2 }},
 		"do not cover":                {change: func(a *nodepb.Assignment) { a.Disks[0].Segments = nil }},
 		"must be 1 to 63 letters":     {change: func(a *nodepb.Assignment) { a.Spec.Name = "a/b" }},
+		"max_pause_ns is -1":          {change: func(a *nodepb.Assignment) { a.Settings = &nodepb.VmSettings{MaxPauseNs: -1} }},
 		"memory_bytes is 0":           {change: func(a *nodepb.Assignment) { a.Spec.MemoryBytes = 0 }},
 		`names disk "disk" twice`: {change: func(a *nodepb.Assignment) {
 			a.Spec.Disks, a.Disks = append(a.Spec.Disks, a.Spec.Disks[0]), append(a.Disks, a.Disks[0])

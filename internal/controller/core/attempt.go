@@ -320,8 +320,8 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	v.attempt = nil
 	c.noteFailedGrant(v, a)
 	c.attempts.MarkFinal(a)
-	if outgoingID := c.getOwnerReport(v).GetOutgoingAttemptId(); outgoingID != 0 && outgoingID != a.Id {
-		// The owner's unexpected attempt could not be handled while this one was open.
+	if outgoingID := c.getOwnerReport(v).GetOutgoingAttemptId(); outgoingID != 0 && outgoingID != a.Id || v.hasUnsavedSettings() || v.getDiskRevision() != 0 {
+		// The owner's unexpected attempt, and the settings of the VM and its disks, wait while an attempt is open.
 		c.vmQueue.Push(v)
 	}
 	v.edit().HasUnconfirmedCopy = v.HasUnconfirmedCopy || a.source.IsConfirmedDown || a.destination != nil && a.destination.IsConfirmedDown

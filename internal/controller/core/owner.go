@@ -74,6 +74,7 @@ func (c *Core) applyCopyAction(v *vm, h *host, action ownership.Action) {
 		c.requireSegmentUpdates(v, h)
 		advanceDiskChange(c, v, h)
 		requireDiskSettings(c, v, h)
+		v.ensureSettingsSaved(h)
 		v.grants.MarkImportsComplete()
 		if h == c.getOwner(v) && v.attempt == nil && report.OutgoingAttemptId != 0 {
 			c.handleUnexpectedAttempt(v, h, report)

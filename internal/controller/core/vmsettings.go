@@ -11,22 +11,19 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/calls"
 	"drainless/internal/controller/core/machine"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
 )
 
 // checkVMSettings validates the labels and the maximum pause that a VM would have.
 func (c *Core) checkVMSettings(labels map[string]string, maxPauseNs int64) error {
-	if err := apiv1.ValidateVMLabels(labels); err != nil {
-		return apicall.NewInvalidError("%v", err)
+	if err := validateSettings(&nodepb.VmSettings{Labels: labels, MaxPauseNs: maxPauseNs}); err != nil || len(labels) == 0 && maxPauseNs == 0 {
+		return err
 	}
-	switch {
-	case maxPauseNs < 0:
-		return apicall.NewInvalidError("max_pause_ns is %d, expected zero or more", maxPauseNs)
-	case len(labels) > 0 || maxPauseNs > 0:
-		return c.Features.CheckEnabled(feature.Records4, "a VM's label or maximum pause")
-	}
-	return nil
+	return c.Features.CheckEnabled(feature.Records4, "a VM's label or maximum pause")
 }
 
 // applyMaxPause gives an attempt the VM's own maximum pause, unless an operator has moved this VM with another.
@@ -65,6 +62,7 @@ func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error
 		if request.AutoRestart != nil {
 			v.edit().AutoRestart = *request.AutoRestart
 		}
+		v.edit().SettingsRevision++
 		return nil
 	})
 	return c.newVMQuery(vmID, false, nil), err
@@ -93,6 +91,47 @@ func (c *Core) checkSpecChange(v *vm, spec *apiv1.VmSpec) error {
 		return status.Errorf(codes.NotFound, "no host is in pool %.100q", spec.Pool)
 	case slices.ContainsFunc(v.boundHosts, func(h *host) bool { return c.scheduler.HasPeer(h.schedule, &v.schedule, spec.Group) }):
 		return apicall.NewStateError("the host of VM %q has a VM of group %s; migrate one of them first", spec.Name, spec.Group)
+	}
+	return nil
+}
+
+func (v *vm) buildSettings() *nodepb.VmSettings {
+	return &nodepb.VmSettings{Pool: v.Spec.Pool, Group: v.Spec.Group, Labels: v.Labels, MaxPauseNs: v.MaxPauseNs, MaxThrottle: v.MaxThrottle, AutoRestart: v.AutoRestart}
+}
+
+func (v *vm) hasUnsavedSettings() bool { return v.SavedSettingsRevision != v.SettingsRevision }
+
+// ensureSettingsSaved sends the latest update to h if it is the owner, so that an adoption finds it.
+// It waits for an open attempt, whose destination may have an earlier revision.
+func (v *vm) ensureSettingsSaved(h *host) {
+	if !v.hasUnsavedSettings() || !v.IsActive || v.Owner.Host != h.Name || v.attempt != nil || !slices.Contains(h.Features, feature.VMSettings.Name) {
+		return
+	}
+	call := v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.SaveSettings, Number: v.SettingsRevision})
+	call.SendUntilSuccess(func() *nodepb.HostCommand {
+		return &nodepb.HostCommand{Body: &nodepb.HostCommand_SaveVmSettings{SaveVmSettings: &nodepb.SaveVmSettings{VmId: v.Spec.Id, Settings: v.buildSettings()}}}
+	})
+	if call.HasSucceeded() {
+		v.edit().SavedSettingsRevision = v.SettingsRevision
+	}
+}
+
+// extractSettings returns the settings of assignment, also if a controller of release e5a5bb6 has issued it.
+func extractSettings(assignment *nodepb.Assignment) *nodepb.VmSettings {
+	spec := assignment.GetSpec()
+	return cmp.Or(assignment.GetSettings(), &nodepb.VmSettings{Pool: spec.GetPool(), Group: spec.GetGroup(), AutoRestart: assignment.GetAutoRestart()})
+}
+
+// validateSettings checks the values in settings that validateSpecLimits does not cover.
+func validateSettings(settings *nodepb.VmSettings) error {
+	if err := wave.ValidateMaxThrottle(settings.GetMaxThrottle()); err != nil {
+		return err
+	}
+	if settings.MaxPauseNs < 0 {
+		return apicall.NewInvalidError("max_pause_ns is %d, expected zero or more", settings.MaxPauseNs)
+	}
+	if err := apiv1.ValidateVMLabels(settings.Labels); err != nil {
+		return apicall.NewInvalidError("%v", err)
 	}
 	return nil
 }

@@ -80,14 +80,15 @@ func TestLastingBacklogStarvesNoHello(t *testing.T) {
 }
 
 func TestReplayedHelloReportsACopyThatAnAgentRestartDropped(t *testing.T) {
-	dropped := &nodepb.CopyReport{VmId: 1, GrantNumber: 2, Reason: nodepb.AgentRestartReason}
+	dropped := &nodepb.CopyReport{VmId: 1, GrantNumber: 2, IsDroppedByRestart: true}
 	for name, test := range map[string]struct {
 		laterReport   *nodepb.CopyReport
 		expectedCount int
 	}{
-		"no later report":        {nil, 1},
-		"repeated report":        {dropped, 1},
-		"a later copy has moved": {&nodepb.CopyReport{VmId: 1, GrantNumber: 3}, 0},
+		"no later report":           {nil, 1},
+		"repeated report":           {dropped, 1},
+		"report of release e5a5bb6": {&nodepb.CopyReport{VmId: 1, GrantNumber: 2, Reason: "the agent restarted"}, 1},
+		"a later copy has moved":    {&nodepb.CopyReport{VmId: 1, GrantNumber: 3}, 0},
 	} {
 		g := New(Config{})
 		s := connectHost(t, g)

@@ -152,6 +152,9 @@ type Vm struct {
 	// As in drainless.v1.Vm.
 	Labels     map[string]string `protobuf:"bytes,130,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	MaxPauseNs int64             `protobuf:"varint,131,opt,name=max_pause_ns,json=maxPauseNs,proto3" json:"max_pause_ns,omitempty"`
+	// The number of updates of its nodepb.VmSettings, and the last one that its owner has saved.
+	SettingsRevision      uint64 `protobuf:"varint,200,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	SavedSettingsRevision uint64 `protobuf:"varint,201,opt,name=saved_settings_revision,json=savedSettingsRevision,proto3" json:"saved_settings_revision,omitempty"`
 	// The highest grant that was issued or reported for any of its disks.
 	LastGrantNumber uint32 `protobuf:"varint,3,opt,name=last_grant_number,json=lastGrantNumber,proto3" json:"last_grant_number,omitempty"`
 	// The latest copy that reported the right to run. Every lower grant is superseded.
@@ -261,6 +264,20 @@ func (x *Vm) GetLabels() map[string]string {
 func (x *Vm) GetMaxPauseNs() int64 {
 	if x != nil {
 		return x.MaxPauseNs
+	}
+	return 0
+}
+
+func (x *Vm) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *Vm) GetSavedSettingsRevision() uint64 {
+	if x != nil {
+		return x.SavedSettingsRevision
 	}
 	return 0
 }
@@ -1031,13 +1048,15 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xd6\r\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xbd\x0e\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12<\n" +
 	"\x06labels\x18\x82\x01 \x03(\v2#.drainless.record.v1.Vm.LabelsEntryR\x06labels\x12!\n" +
 	"\fmax_pause_ns\x18\x83\x01 \x01(\x03R\n" +
-	"maxPauseNs\x12*\n" +
+	"maxPauseNs\x12,\n" +
+	"\x11settings_revision\x18\xc8\x01 \x01(\x04R\x10settingsRevision\x127\n" +
+	"\x17saved_settings_revision\x18\xc9\x01 \x01(\x04R\x15savedSettingsRevision\x12*\n" +
 	"\x11last_grant_number\x18\x03 \x01(\rR\x0flastGrantNumber\x121\n" +
 	"\x05owner\x18\x04 \x01(\v2\x1b.drainless.record.v1.HolderR\x05owner\x12\x1b\n" +
 	"\tis_active\x18\x05 \x01(\bR\bisActive\x12\x17\n" +

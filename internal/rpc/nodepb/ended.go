@@ -3,9 +3,6 @@ package nodepb
 
 import "slices"
 
-// AgentRestartReason is the CopyReport.Reason of a copy that a restarted agent has dropped. Every Hello reports that end.
-const AgentRestartReason = "the agent restarted"
-
 // HasGrantEnded reports whether one of entries covers the grant with grantNumber for bootID of host.
 func HasGrantEnded(entries []*EndedGrants, host string, bootID uint64, grantNumber uint32) bool {
 	return slices.ContainsFunc(entries, func(entry *EndedGrants) bool {

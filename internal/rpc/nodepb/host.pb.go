@@ -875,6 +875,8 @@ type CopyReport struct {
 	// Without a copy: the last one had the right to run and ended here, instead
 	// of moving to another host.
 	HasEndedHere bool `protobuf:"varint,11,opt,name=has_ended_here,json=hasEndedHere,proto3" json:"has_ended_here,omitempty"`
+	// Without a copy: a restarted agent has dropped the last one, which had no right to run. Every Hello reports that.
+	IsDroppedByRestart bool `protobuf:"varint,200,opt,name=is_dropped_by_restart,json=isDroppedByRestart,proto3" json:"is_dropped_by_restart,omitempty"`
 	// Hosts that have yet to acknowledge an outcome. They may depend on it, so
 	// this host is not safe to reboot unless they are confirmed down.
 	UnacknowledgedPeers []string `protobuf:"bytes,12,rep,name=unacknowledged_peers,json=unacknowledgedPeers,proto3" json:"unacknowledged_peers,omitempty"`
@@ -1049,6 +1051,13 @@ func (x *CopyReport) GetHasEndedHere() bool {
 	return false
 }
 
+func (x *CopyReport) GetIsDroppedByRestart() bool {
+	if x != nil {
+		return x.IsDroppedByRestart
+	}
+	return false
+}
+
 func (x *CopyReport) GetUnacknowledgedPeers() []string {
 	if x != nil {
 		return x.UnacknowledgedPeers
@@ -1145,6 +1154,7 @@ type HostCommand struct {
 	//	*HostCommand_SetReleaseMark
 	//	*HostCommand_DomainAnswer
 	//	*HostCommand_CutDisks
+	//	*HostCommand_SaveVmSettings
 	Body isHostCommand_Body `protobuf_oneof:"body"`
 	// The leader's term, or zero from a release that sends none. A host refuses a
 	// command for a VM once it has had one of a higher term for that VM.
@@ -1381,6 +1391,15 @@ func (x *HostCommand) GetCutDisks() *CutDisks {
 	return nil
 }
 
+func (x *HostCommand) GetSaveVmSettings() *SaveVmSettings {
+	if x != nil {
+		if x, ok := x.Body.(*HostCommand_SaveVmSettings); ok {
+			return x.SaveVmSettings
+		}
+	}
+	return nil
+}
+
 func (x *HostCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1489,6 +1508,11 @@ type HostCommand_CutDisks struct {
 	CutDisks *CutDisks `protobuf:"bytes,190,opt,name=cut_disks,json=cutDisks,proto3,oneof"`
 }
 
+type HostCommand_SaveVmSettings struct {
+	// Only for a host with the feature vm-settings.
+	SaveVmSettings *SaveVmSettings `protobuf:"bytes,200,opt,name=save_vm_settings,json=saveVmSettings,proto3,oneof"`
+}
+
 func (*HostCommand_Start) isHostCommand_Body() {}
 
 func (*HostCommand_Stop) isHostCommand_Body() {}
@@ -1528,6 +1552,8 @@ func (*HostCommand_SetReleaseMark) isHostCommand_Body() {}
 func (*HostCommand_DomainAnswer) isHostCommand_Body() {}
 
 func (*HostCommand_CutDisks) isHostCommand_Body() {}
+
+func (*HostCommand_SaveVmSettings) isHostCommand_Body() {}
 
 // CutDisks takes one cut across disks of a running VM. The reply comes once a quorum of every segment has it.
 type CutDisks struct {
@@ -1721,8 +1747,10 @@ type Assignment struct {
 	Disks []*DiskAssignment `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
 	// In a cold start: the last CopyReport.uefi_variables.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
-	// Only for a controller that adopts the VM.
-	AutoRestart   bool `protobuf:"varint,40,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	// Only for a controller of release e5a5bb6 that adopts the VM.
+	AutoRestart bool `protobuf:"varint,40,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	// Only for a controller that adopts the VM. Absent from a controller of release e5a5bb6.
+	Settings      *VmSettings `protobuf:"bytes,200,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1806,6 +1834,152 @@ func (x *Assignment) GetAutoRestart() bool {
 	return false
 }
 
+func (x *Assignment) GetSettings() *VmSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// VmSettings is what an operator can change while a VM runs. A host only stores it.
+type VmSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These replace the values in Assignment.spec.
+	Pool          string            `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Group         string            `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	MaxPauseNs    int64             `protobuf:"varint,4,opt,name=max_pause_ns,json=maxPauseNs,proto3" json:"max_pause_ns,omitempty"`
+	MaxThrottle   *float64          `protobuf:"fixed64,5,opt,name=max_throttle,json=maxThrottle,proto3,oneof" json:"max_throttle,omitempty"`
+	AutoRestart   bool              `protobuf:"varint,6,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VmSettings) Reset() {
+	*x = VmSettings{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VmSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VmSettings) ProtoMessage() {}
+
+func (x *VmSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VmSettings.ProtoReflect.Descriptor instead.
+func (*VmSettings) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *VmSettings) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *VmSettings) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *VmSettings) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *VmSettings) GetMaxPauseNs() int64 {
+	if x != nil {
+		return x.MaxPauseNs
+	}
+	return 0
+}
+
+func (x *VmSettings) GetMaxThrottle() float64 {
+	if x != nil && x.MaxThrottle != nil {
+		return *x.MaxThrottle
+	}
+	return 0
+}
+
+func (x *VmSettings) GetAutoRestart() bool {
+	if x != nil {
+		return x.AutoRestart
+	}
+	return false
+}
+
+// SaveVmSettings replaces Assignment.settings of the host's copy. The reply comes once that is saved.
+type SaveVmSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VmId          uint64                 `protobuf:"fixed64,1,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Settings      *VmSettings            `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveVmSettings) Reset() {
+	*x = SaveVmSettings{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveVmSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveVmSettings) ProtoMessage() {}
+
+func (x *SaveVmSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveVmSettings.ProtoReflect.Descriptor instead.
+func (*SaveVmSettings) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SaveVmSettings) GetVmId() uint64 {
+	if x != nil {
+		return x.VmId
+	}
+	return 0
+}
+
+func (x *SaveVmSettings) GetSettings() *VmSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type DiskAssignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A signed vdisk.Grant.
@@ -1828,7 +2002,7 @@ type DiskAssignment struct {
 
 func (x *DiskAssignment) Reset() {
 	*x = DiskAssignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2014,7 @@ func (x *DiskAssignment) String() string {
 func (*DiskAssignment) ProtoMessage() {}
 
 func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2027,7 @@ func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAssignment.ProtoReflect.Descriptor instead.
 func (*DiskAssignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiskAssignment) GetGrant() []byte {
@@ -1911,7 +2085,7 @@ type StartCopy struct {
 
 func (x *StartCopy) Reset() {
 	*x = StartCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2097,7 @@ func (x *StartCopy) String() string {
 func (*StartCopy) ProtoMessage() {}
 
 func (x *StartCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2110,7 @@ func (x *StartCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCopy.ProtoReflect.Descriptor instead.
 func (*StartCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StartCopy) GetAssignment() *Assignment {
@@ -1966,7 +2140,7 @@ type EndedGrants struct {
 
 func (x *EndedGrants) Reset() {
 	*x = EndedGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2152,7 @@ func (x *EndedGrants) String() string {
 func (*EndedGrants) ProtoMessage() {}
 
 func (x *EndedGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2165,7 @@ func (x *EndedGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedGrants.ProtoReflect.Descriptor instead.
 func (*EndedGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EndedGrants) GetHost() string {
@@ -2031,7 +2205,7 @@ type StopCopy struct {
 
 func (x *StopCopy) Reset() {
 	*x = StopCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2217,7 @@ func (x *StopCopy) String() string {
 func (*StopCopy) ProtoMessage() {}
 
 func (x *StopCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2230,7 @@ func (x *StopCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCopy.ProtoReflect.Descriptor instead.
 func (*StopCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StopCopy) GetVmId() uint64 {
@@ -2102,7 +2276,7 @@ type RevokeGrants struct {
 
 func (x *RevokeGrants) Reset() {
 	*x = RevokeGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2288,7 @@ func (x *RevokeGrants) String() string {
 func (*RevokeGrants) ProtoMessage() {}
 
 func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2301,7 @@ func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeGrants.ProtoReflect.Descriptor instead.
 func (*RevokeGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeGrants) GetVmId() uint64 {
@@ -2166,7 +2340,7 @@ type StartAttempt struct {
 
 func (x *StartAttempt) Reset() {
 	*x = StartAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2352,7 @@ func (x *StartAttempt) String() string {
 func (*StartAttempt) ProtoMessage() {}
 
 func (x *StartAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2365,7 @@ func (x *StartAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartAttempt.ProtoReflect.Descriptor instead.
 func (*StartAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StartAttempt) GetAssignment() *Assignment {
@@ -2233,7 +2407,7 @@ type CancelAttempt struct {
 
 func (x *CancelAttempt) Reset() {
 	*x = CancelAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2419,7 @@ func (x *CancelAttempt) String() string {
 func (*CancelAttempt) ProtoMessage() {}
 
 func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2432,7 @@ func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAttempt.ProtoReflect.Descriptor instead.
 func (*CancelAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelAttempt) GetVmId() uint64 {
@@ -2289,7 +2463,7 @@ type ReleaseBarrier struct {
 
 func (x *ReleaseBarrier) Reset() {
 	*x = ReleaseBarrier{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2475,7 @@ func (x *ReleaseBarrier) String() string {
 func (*ReleaseBarrier) ProtoMessage() {}
 
 func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2488,7 @@ func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBarrier.ProtoReflect.Descriptor instead.
 func (*ReleaseBarrier) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
@@ -2348,7 +2522,7 @@ type AcknowledgeResult struct {
 
 func (x *AcknowledgeResult) Reset() {
 	*x = AcknowledgeResult{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2534,7 @@ func (x *AcknowledgeResult) String() string {
 func (*AcknowledgeResult) ProtoMessage() {}
 
 func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2547,7 @@ func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResult.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResult) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcknowledgeResult) GetVmId() uint64 {
@@ -2402,7 +2576,7 @@ type UpdateSegments struct {
 
 func (x *UpdateSegments) Reset() {
 	*x = UpdateSegments{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2588,7 @@ func (x *UpdateSegments) String() string {
 func (*UpdateSegments) ProtoMessage() {}
 
 func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2601,7 @@ func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSegments.ProtoReflect.Descriptor instead.
 func (*UpdateSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{23}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpdateSegments) GetVmId() uint64 {
@@ -2465,7 +2639,7 @@ type ControlCopy struct {
 
 func (x *ControlCopy) Reset() {
 	*x = ControlCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2651,7 @@ func (x *ControlCopy) String() string {
 func (*ControlCopy) ProtoMessage() {}
 
 func (x *ControlCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2664,7 @@ func (x *ControlCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCopy.ProtoReflect.Descriptor instead.
 func (*ControlCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{24}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ControlCopy) GetVmId() uint64 {
@@ -2539,7 +2713,7 @@ type DescribeCopy struct {
 
 func (x *DescribeCopy) Reset() {
 	*x = DescribeCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2725,7 @@ func (x *DescribeCopy) String() string {
 func (*DescribeCopy) ProtoMessage() {}
 
 func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2738,7 @@ func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
 func (*DescribeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{25}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DescribeCopy) GetVmId() uint64 {
@@ -2599,7 +2773,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2785,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2798,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{26}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommandReply) GetStoreState() []byte {
@@ -2700,7 +2874,7 @@ type WatchQemuSupport struct {
 
 func (x *WatchQemuSupport) Reset() {
 	*x = WatchQemuSupport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2886,7 @@ func (x *WatchQemuSupport) String() string {
 func (*WatchQemuSupport) ProtoMessage() {}
 
 func (x *WatchQemuSupport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2899,7 @@ func (x *WatchQemuSupport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchQemuSupport.ProtoReflect.Descriptor instead.
 func (*WatchQemuSupport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{27}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{29}
 }
 
 // LibvirtReport is what a host knows of its libvirt. It is empty without one.
@@ -2744,7 +2918,7 @@ type LibvirtReport struct {
 
 func (x *LibvirtReport) Reset() {
 	*x = LibvirtReport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2930,7 @@ func (x *LibvirtReport) String() string {
 func (*LibvirtReport) ProtoMessage() {}
 
 func (x *LibvirtReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2943,7 @@ func (x *LibvirtReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LibvirtReport.ProtoReflect.Descriptor instead.
 func (*LibvirtReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{28}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LibvirtReport) GetIsEnabled() bool {
@@ -2817,7 +2991,7 @@ type DomainRequest struct {
 
 func (x *DomainRequest) Reset() {
 	*x = DomainRequest{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3003,7 @@ func (x *DomainRequest) String() string {
 func (*DomainRequest) ProtoMessage() {}
 
 func (x *DomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3016,7 @@ func (x *DomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainRequest.ProtoReflect.Descriptor instead.
 func (*DomainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{29}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DomainRequest) GetRequestId() uint64 {
@@ -2887,7 +3061,7 @@ type DomainAnswer struct {
 
 func (x *DomainAnswer) Reset() {
 	*x = DomainAnswer{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3073,7 @@ func (x *DomainAnswer) String() string {
 func (*DomainAnswer) ProtoMessage() {}
 
 func (x *DomainAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3086,7 @@ func (x *DomainAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainAnswer.ProtoReflect.Descriptor instead.
 func (*DomainAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{30}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DomainAnswer) GetRequestId() uint64 {
@@ -2954,7 +3128,7 @@ type ConfigureDisks struct {
 
 func (x *ConfigureDisks) Reset() {
 	*x = ConfigureDisks{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3140,7 @@ func (x *ConfigureDisks) String() string {
 func (*ConfigureDisks) ProtoMessage() {}
 
 func (x *ConfigureDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3153,7 @@ func (x *ConfigureDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureDisks.ProtoReflect.Descriptor instead.
 func (*ConfigureDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{31}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ConfigureDisks) GetVmId() uint64 {
@@ -3007,7 +3181,7 @@ type DiskSettings struct {
 
 func (x *DiskSettings) Reset() {
 	*x = DiskSettings{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3193,7 @@ func (x *DiskSettings) String() string {
 func (*DiskSettings) ProtoMessage() {}
 
 func (x *DiskSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3206,7 @@ func (x *DiskSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSettings.ProtoReflect.Descriptor instead.
 func (*DiskSettings) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{32}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DiskSettings) GetSpec() *v1.DiskSpec {
@@ -3063,7 +3237,7 @@ type AddDisk struct {
 
 func (x *AddDisk) Reset() {
 	*x = AddDisk{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3249,7 @@ func (x *AddDisk) String() string {
 func (*AddDisk) ProtoMessage() {}
 
 func (x *AddDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3262,7 @@ func (x *AddDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDisk.ProtoReflect.Descriptor instead.
 func (*AddDisk) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{33}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddDisk) GetVmId() uint64 {
@@ -3131,7 +3305,7 @@ type RemoveDisk struct {
 
 func (x *RemoveDisk) Reset() {
 	*x = RemoveDisk{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3317,7 @@ func (x *RemoveDisk) String() string {
 func (*RemoveDisk) ProtoMessage() {}
 
 func (x *RemoveDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3330,7 @@ func (x *RemoveDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDisk.ProtoReflect.Descriptor instead.
 func (*RemoveDisk) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{34}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveDisk) GetVmId() uint64 {
@@ -3242,7 +3416,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x0f\n" +
-	"\rHostHeartbeat\"\x9e\t\n" +
+	"\rHostHeartbeat\"\xd2\t\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
 	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12,\n" +
@@ -3263,7 +3437,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x11outgoing_progress\x18x \x01(\v2\x1d.drainless.v1.PrecopyProgressR\x10outgoingProgress\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12$\n" +
-	"\x0ehas_ended_here\x18\v \x01(\bR\fhasEndedHere\x121\n" +
+	"\x0ehas_ended_here\x18\v \x01(\bR\fhasEndedHere\x122\n" +
+	"\x15is_dropped_by_restart\x18\xc8\x01 \x01(\bR\x12isDroppedByRestart\x121\n" +
 	"\x14unacknowledged_peers\x18\f \x03(\tR\x13unacknowledgedPeers\x12!\n" +
 	"\fstore_states\x18\r \x03(\fR\vstoreStates\x129\n" +
 	"\vguest_state\x18\x0e \x01(\x0e2\x18.drainless.v1.GuestStateR\n" +
@@ -3275,7 +3450,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
 	"diskImpact\x12!\n" +
 	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\x12'\n" +
-	"\x0fbridge_disk_ids\x18\xaf\x01 \x03(\x06R\rbridgeDiskIds\"\xaa\v\n" +
+	"\x0fbridge_disk_ids\x18\xaf\x01 \x03(\x06R\rbridgeDiskIds\"\xf5\v\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +
@@ -3301,7 +3476,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x11set_network_peers\x18P \x01(\v2\x1a.drainless.v1.NetworkPeersH\x00R\x0fsetNetworkPeers\x12E\n" +
 	"\x10set_release_mark\x18< \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12B\n" +
 	"\rdomain_answer\x18\x96\x01 \x01(\v2\x1a.drainless.v1.DomainAnswerH\x00R\fdomainAnswer\x126\n" +
-	"\tcut_disks\x18\xbe\x01 \x01(\v2\x16.drainless.v1.CutDisksH\x00R\bcutDisks\x12\x12\n" +
+	"\tcut_disks\x18\xbe\x01 \x01(\v2\x16.drainless.v1.CutDisksH\x00R\bcutDisks\x12I\n" +
+	"\x10save_vm_settings\x18\xc8\x01 \x01(\v2\x1c.drainless.v1.SaveVmSettingsH\x00R\x0esaveVmSettings\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12+\n" +
 	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigestB\x06\n" +
@@ -3316,7 +3492,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\"Q\n" +
 	"\tCheckBoot\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
-	"\x11runtime_directory\x18\x02 \x01(\tR\x10runtimeDirectory\"\x8f\x02\n" +
+	"\x11runtime_directory\x18\x02 \x01(\tR\x10runtimeDirectory\"\xc6\x02\n" +
 	"\n" +
 	"Assignment\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12\x1d\n" +
@@ -3326,7 +3502,24 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x122\n" +
 	"\x05disks\x18\x05 \x03(\v2\x1c.drainless.v1.DiskAssignmentR\x05disks\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12!\n" +
-	"\fauto_restart\x18( \x01(\bR\vautoRestart\"\x8c\x02\n" +
+	"\fauto_restart\x18( \x01(\bR\vautoRestart\x125\n" +
+	"\bsettings\x18\xc8\x01 \x01(\v2\x18.drainless.v1.VmSettingsR\bsettings\"\xad\x02\n" +
+	"\n" +
+	"VmSettings\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12<\n" +
+	"\x06labels\x18\x03 \x03(\v2$.drainless.v1.VmSettings.LabelsEntryR\x06labels\x12 \n" +
+	"\fmax_pause_ns\x18\x04 \x01(\x03R\n" +
+	"maxPauseNs\x12&\n" +
+	"\fmax_throttle\x18\x05 \x01(\x01H\x00R\vmaxThrottle\x88\x01\x01\x12!\n" +
+	"\fauto_restart\x18\x06 \x01(\bR\vautoRestart\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
+	"\r_max_throttle\"[\n" +
+	"\x0eSaveVmSettings\x12\x13\n" +
+	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x124\n" +
+	"\bsettings\x18\x02 \x01(\v2\x18.drainless.v1.VmSettingsR\bsettings\"\x8c\x02\n" +
 	"\x0eDiskAssignment\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\x12<\n" +
@@ -3465,7 +3658,7 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),             // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),        // 1: drainless.v1.HostMessage
@@ -3482,113 +3675,120 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(*CheckHealth)(nil),        // 12: drainless.v1.CheckHealth
 	(*CheckBoot)(nil),          // 13: drainless.v1.CheckBoot
 	(*Assignment)(nil),         // 14: drainless.v1.Assignment
-	(*DiskAssignment)(nil),     // 15: drainless.v1.DiskAssignment
-	(*StartCopy)(nil),          // 16: drainless.v1.StartCopy
-	(*EndedGrants)(nil),        // 17: drainless.v1.EndedGrants
-	(*StopCopy)(nil),           // 18: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),       // 19: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),       // 20: drainless.v1.StartAttempt
-	(*CancelAttempt)(nil),      // 21: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),     // 22: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil),  // 23: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),     // 24: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),        // 25: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),       // 26: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),       // 27: drainless.v1.CommandReply
-	(*WatchQemuSupport)(nil),   // 28: drainless.v1.WatchQemuSupport
-	(*LibvirtReport)(nil),      // 29: drainless.v1.LibvirtReport
-	(*DomainRequest)(nil),      // 30: drainless.v1.DomainRequest
-	(*DomainAnswer)(nil),       // 31: drainless.v1.DomainAnswer
-	(*ConfigureDisks)(nil),     // 32: drainless.v1.ConfigureDisks
-	(*DiskSettings)(nil),       // 33: drainless.v1.DiskSettings
-	(*AddDisk)(nil),            // 34: drainless.v1.AddDisk
-	(*RemoveDisk)(nil),         // 35: drainless.v1.RemoveDisk
-	nil,                        // 36: drainless.v1.HostHello.LabelsEntry
-	(*v1.AttemptResult)(nil),   // 37: drainless.v1.AttemptResult
-	(*v1.QemuSupport)(nil),     // 38: drainless.v1.QemuSupport
-	(*v1.NetworkStatus)(nil),   // 39: drainless.v1.NetworkStatus
-	(*Origin)(nil),             // 40: drainless.v1.Origin
-	(v1.HandoffPhase)(0),       // 41: drainless.v1.HandoffPhase
-	(*v1.PrecopyProgress)(nil), // 42: drainless.v1.PrecopyProgress
-	(v1.GuestState)(0),         // 43: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),      // 44: drainless.v1.DiskImpact
-	(*LogPosition)(nil),        // 45: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),          // 46: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil),  // 47: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),        // 48: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),     // 49: drainless.v1.GuestStatus
-	(*v1.DiskSpec)(nil),        // 50: drainless.v1.DiskSpec
+	(*VmSettings)(nil),         // 15: drainless.v1.VmSettings
+	(*SaveVmSettings)(nil),     // 16: drainless.v1.SaveVmSettings
+	(*DiskAssignment)(nil),     // 17: drainless.v1.DiskAssignment
+	(*StartCopy)(nil),          // 18: drainless.v1.StartCopy
+	(*EndedGrants)(nil),        // 19: drainless.v1.EndedGrants
+	(*StopCopy)(nil),           // 20: drainless.v1.StopCopy
+	(*RevokeGrants)(nil),       // 21: drainless.v1.RevokeGrants
+	(*StartAttempt)(nil),       // 22: drainless.v1.StartAttempt
+	(*CancelAttempt)(nil),      // 23: drainless.v1.CancelAttempt
+	(*ReleaseBarrier)(nil),     // 24: drainless.v1.ReleaseBarrier
+	(*AcknowledgeResult)(nil),  // 25: drainless.v1.AcknowledgeResult
+	(*UpdateSegments)(nil),     // 26: drainless.v1.UpdateSegments
+	(*ControlCopy)(nil),        // 27: drainless.v1.ControlCopy
+	(*DescribeCopy)(nil),       // 28: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),       // 29: drainless.v1.CommandReply
+	(*WatchQemuSupport)(nil),   // 30: drainless.v1.WatchQemuSupport
+	(*LibvirtReport)(nil),      // 31: drainless.v1.LibvirtReport
+	(*DomainRequest)(nil),      // 32: drainless.v1.DomainRequest
+	(*DomainAnswer)(nil),       // 33: drainless.v1.DomainAnswer
+	(*ConfigureDisks)(nil),     // 34: drainless.v1.ConfigureDisks
+	(*DiskSettings)(nil),       // 35: drainless.v1.DiskSettings
+	(*AddDisk)(nil),            // 36: drainless.v1.AddDisk
+	(*RemoveDisk)(nil),         // 37: drainless.v1.RemoveDisk
+	nil,                        // 38: drainless.v1.HostHello.LabelsEntry
+	nil,                        // 39: drainless.v1.VmSettings.LabelsEntry
+	(*v1.AttemptResult)(nil),   // 40: drainless.v1.AttemptResult
+	(*v1.QemuSupport)(nil),     // 41: drainless.v1.QemuSupport
+	(*v1.NetworkStatus)(nil),   // 42: drainless.v1.NetworkStatus
+	(*Origin)(nil),             // 43: drainless.v1.Origin
+	(v1.HandoffPhase)(0),       // 44: drainless.v1.HandoffPhase
+	(*v1.PrecopyProgress)(nil), // 45: drainless.v1.PrecopyProgress
+	(v1.GuestState)(0),         // 46: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),      // 47: drainless.v1.DiskImpact
+	(*LogPosition)(nil),        // 48: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),          // 49: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil),  // 50: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),        // 51: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),     // 52: drainless.v1.GuestStatus
+	(*v1.DiskSpec)(nil),        // 53: drainless.v1.DiskSpec
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
 	8,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
 	9,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	37, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	27, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	38, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
+	40, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	29, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
+	41, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
 	5,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
 	3,  // 7: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
-	29, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
-	30, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
-	36, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	38, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
-	39, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	31, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
+	32, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
+	38, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	41, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
+	42, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
 	9,  // 13: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	37, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	40, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	40, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	43, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
 	4,  // 16: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
 	3,  // 17: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
-	29, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
-	39, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	31, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
+	42, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
 	7,  // 20: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
 	0,  // 21: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	41, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	42, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
-	43, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	44, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	16, // 26: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	18, // 27: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	19, // 28: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	20, // 29: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	21, // 30: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	22, // 31: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	23, // 32: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	24, // 33: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	25, // 34: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	26, // 35: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	44, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	45, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
+	46, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	47, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	18, // 26: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	20, // 27: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	21, // 28: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	22, // 29: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	23, // 30: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	24, // 31: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	25, // 32: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	26, // 33: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	27, // 34: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	28, // 35: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
 	12, // 36: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
 	13, // 37: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	32, // 38: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
-	34, // 39: drainless.v1.HostCommand.add_disk:type_name -> drainless.v1.AddDisk
-	35, // 40: drainless.v1.HostCommand.remove_disk:type_name -> drainless.v1.RemoveDisk
-	28, // 41: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	34, // 38: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
+	36, // 39: drainless.v1.HostCommand.add_disk:type_name -> drainless.v1.AddDisk
+	37, // 40: drainless.v1.HostCommand.remove_disk:type_name -> drainless.v1.RemoveDisk
+	30, // 41: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
 	6,  // 42: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
 	3,  // 43: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	31, // 44: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
+	33, // 44: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
 	11, // 45: drainless.v1.HostCommand.cut_disks:type_name -> drainless.v1.CutDisks
-	45, // 46: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	46, // 47: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	39, // 48: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	46, // 49: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	15, // 50: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	17, // 51: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	14, // 52: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	14, // 53: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	47, // 54: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	48, // 55: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	49, // 56: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	14, // 57: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	33, // 58: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
-	50, // 59: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
-	50, // 60: drainless.v1.AddDisk.spec:type_name -> drainless.v1.DiskSpec
-	15, // 61: drainless.v1.AddDisk.assignment:type_name -> drainless.v1.DiskAssignment
-	1,  // 62: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 63: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	63, // [63:64] is the sub-list for method output_type
-	62, // [62:63] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	16, // 46: drainless.v1.HostCommand.save_vm_settings:type_name -> drainless.v1.SaveVmSettings
+	48, // 47: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	49, // 48: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	42, // 49: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	49, // 50: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	17, // 51: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	15, // 52: drainless.v1.Assignment.settings:type_name -> drainless.v1.VmSettings
+	39, // 53: drainless.v1.VmSettings.labels:type_name -> drainless.v1.VmSettings.LabelsEntry
+	15, // 54: drainless.v1.SaveVmSettings.settings:type_name -> drainless.v1.VmSettings
+	19, // 55: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	14, // 56: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	14, // 57: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	50, // 58: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	51, // 59: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	52, // 60: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	14, // 61: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	35, // 62: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
+	53, // 63: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
+	53, // 64: drainless.v1.AddDisk.spec:type_name -> drainless.v1.DiskSpec
+	17, // 65: drainless.v1.AddDisk.assignment:type_name -> drainless.v1.DiskAssignment
+	1,  // 66: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 67: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	67, // [67:68] is the sub-list for method output_type
+	66, // [66:67] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -3630,14 +3830,16 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_SetReleaseMark)(nil),
 		(*HostCommand_DomainAnswer)(nil),
 		(*HostCommand_CutDisks)(nil),
+		(*HostCommand_SaveVmSettings)(nil),
 	}
+	file_internal_rpc_nodepb_host_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
@@ -261,6 +262,14 @@ func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.Hos
 			reply(handoff.NewReply(errors.New("the host has no copy of the VM")))
 		} else {
 			reply(&nodepb.CommandReply{Assignment: current.assignment})
+		}
+	case *nodepb.HostCommand_SaveVmSettings:
+		if current, ok := h.getVM(body.SaveVmSettings.VmId).machine.GetCopy().(*simulatedCopy); !ok {
+			reply(handoff.NewReply(errors.New("the host has no copy of the VM")))
+		} else {
+			current.assignment = proto.CloneOf(current.assignment)
+			current.assignment.Settings = body.SaveVmSettings.Settings
+			reply(handoff.NewReply(nil))
 		}
 	case *nodepb.HostCommand_ControlGuest:
 		if current := h.getVM(body.ControlGuest.VmId).copy; current == nil || !current.isRunning {

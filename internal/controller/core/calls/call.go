@@ -29,6 +29,7 @@ const (
 	ConfigureDisks
 	AddDisk
 	RemoveDisk
+	SaveSettings
 )
 
 // Key identifies a command. A command with other arguments has another key.

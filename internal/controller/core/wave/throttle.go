@@ -18,10 +18,15 @@ func (s *Scheduler) CheckMaxThrottle(fraction *float64) error {
 	if fraction == nil {
 		return nil
 	}
-	if isInRange := *fraction >= 0 && *fraction <= 1; !isInRange {
-		return apicall.NewInvalidError("max_throttle is %v, expected a fraction from 0 to 1", *fraction)
+	return cmp.Or(ValidateMaxThrottle(*fraction), s.environment.CheckFeature(feature.MaxThrottle, "--max-throttle"))
+}
+
+// ValidateMaxThrottle returns an error unless fraction is from 0 to 1.
+func ValidateMaxThrottle(fraction float64) error {
+	if isInRange := fraction >= 0 && fraction <= 1; !isInRange {
+		return apicall.NewInvalidError("max_throttle is %v, expected a fraction from 0 to 1", fraction)
 	}
-	return s.environment.CheckFeature(feature.MaxThrottle, "--max-throttle")
+	return nil
 }
 
 // CheckThrottleOption accepts nil.

@@ -1,0 +1,6 @@
+package feature
+
+import "drainless/internal/rpc/pki"
+
+// VMSettings allows nodepb.SaveVmSettings.
+var VMSettings = Define("vm-settings", pki.RoleHost)
