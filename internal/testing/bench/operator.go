@@ -38,7 +38,7 @@ func (run *coordinator) runOperator(ctx context.Context) {
 	var starts sync.WaitGroup
 	defer starts.Wait()
 	request := &apiv1.ListVmsRequest{States: []apiv1.VmState{
-		apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_STATE_STOPPED, apiv1.VmState_VM_STATE_PAUSED,
+		apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_STATE_UNKNOWN, apiv1.VmState_VM_STATE_STOPPED, apiv1.VmState_VM_STATE_PAUSED,
 	}}
 	for clock.Sleep(ctx, operatorInterval) == nil {
 		// Only this loop adds entries, so a VM that is absent now has no start in
