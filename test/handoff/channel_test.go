@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -16,9 +17,9 @@ import (
 	"drainless/internal/testing/cluster/clustertest"
 )
 
-// shutDownChannel ends one of the connections on which the agent pid sends memory, and reports whether it has any.
-func shutDownChannel(t *testing.T, pid int) bool {
-	const channelUnsentBytes = 1 << 20 // No other connection has this TCP_NOTSENT_LOWAT and Reno.
+// shutDownChannel ends one of the connections on which the agent pid sends memory to destination, and reports whether it has any.
+func shutDownChannel(t *testing.T, pid int, destination *cluster.Node) bool {
+	const channelUnsentBytes = 1 << 20 // No other connection to a host has this TCP_NOTSENT_LOWAT.
 	process, err := procfs.NewProc(pid)
 	require.NoError(t, err)
 	descriptors, err := process.FileDescriptors()
@@ -29,8 +30,9 @@ func shutDownChannel(t *testing.T, pid int) bool {
 	for _, descriptor := range descriptors {
 		if socket, err := unix.PidfdGetfd(pidfd, int(descriptor), 0); err == nil {
 			limit, _ := unix.GetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
-			algorithm, _ := unix.GetsockoptString(socket, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-			isShutDown := limit == channelUnsentBytes && algorithm == "reno" && unix.Shutdown(socket, unix.SHUT_RDWR) == nil
+			address, _ := unix.Getpeername(socket)
+			peer, isTCP := address.(*unix.SockaddrInet4)
+			isShutDown := limit == channelUnsentBytes && isTCP && strings.HasSuffix(destination.Address, fmt.Sprint(":", peer.Port)) && unix.Shutdown(socket, unix.SHUT_RDWR) == nil
 			if require.NoError(t, unix.Close(socket)); isShutDown {
 				return true
 			}
@@ -71,8 +73,8 @@ func TestFaultsInEachRoundOfAMigrationWithChannels(t *testing.T) {
 					c.PartitionNode(source)
 					c.PartitionNode(destination)
 				},
-				"end one channel": func(source, _ string, isOpen func() bool) {
-					require.True(t, shutDownChannel(t, c.GetNode(source).GetPID()) || !isOpen() || migration.Progress == nil, "the source has no channel")
+				"end one channel": func(source, destination string, isOpen func() bool) {
+					require.True(t, shutDownChannel(t, c.GetNode(source).GetPID(), c.GetNode(destination)) || !isOpen() || migration.Progress == nil, "the source has no channel")
 				},
 			} {
 				source, destination := "host-0", "host-1"

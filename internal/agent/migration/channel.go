@@ -1,19 +1,16 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
-	"os"
 	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"drainless/internal/agent/pacer"
@@ -97,13 +94,9 @@ func (l *outgoingLink) OpenChannels() ([]vmm.Channel, error) {
 
 func (l *outgoingLink) openChannel() (*outgoingChannel, error) {
 	c := &outgoingChannel{link: l, yielding: rate.Sometimes{Interval: channelYieldInterval}}
-	dialer := l.endpoint.config.Transport.WithUnsentLimit(channelUnsentBytes).WithSocketControl(func(_, _ string, socket syscall.RawConn) (err error) {
+	dialer := l.endpoint.config.Transport.WithReno().WithUnsentLimit(channelUnsentBytes).WithSocketControl(func(_, _ string, socket syscall.RawConn) error {
 		c.paced = l.flow.AddSocket(socket)
-		// The pacer keeps the link's queue short, and BBR's own pacing costs CPU time. Any process may select Reno.
-		controlErr := socket.Control(func(descriptor uintptr) {
-			err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		})
-		return cmp.Or(controlErr, os.NewSyscallError("setsockopt", err))
+		return nil
 	})
 	var err error
 	if c.stream, err = l.endpoint.dialStream(l.ctx, dialer, l.destination, peerTimeout); err != nil {

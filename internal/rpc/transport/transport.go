@@ -52,6 +52,7 @@ type Transport struct {
 	// pendingLimit replaces maxPendingCount unless it is zero.
 	pendingLimit       int
 	admitsRevokedPeers bool
+	usesReno           bool
 }
 
 // New returns a Transport. faults may be nil.
@@ -127,6 +128,9 @@ func (t *Transport) secure(ctx context.Context, socket net.Conn, newSide func(ne
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn, err := newSecureConn(ctx, socket, newSide, config)
+	if err == nil && t.usesReno {
+		err = selectReno(conn.socket.raw)
+	}
 	if err == nil {
 		err = t.watchPeer(conn)
 	}

@@ -77,6 +77,22 @@ func TestConnectionCarriesBytesAndIdentities(t *testing.T) {
 	require.True(t, bytes.Equal(expected, received))
 }
 
+func TestRenoAppliesToDialedAndAcceptedConnections(t *testing.T) {
+	f := newFixture(t)
+	listener, err := New(f.authority.Issue(pki.RoleStore, "store-0"), nil).WithReno().Listen(loopbackAddress, pki.RoleHost)
+	require.NoError(t, err)
+	defer listener.Close()
+	f.listener, f.address, f.host = listener, listener.Addr().String(), f.host.WithReno()
+	client, server := f.connect(t)
+	for _, conn := range []Conn{client, server} {
+		require.NoError(t, conn.(*secureConn).socket.raw.Control(func(descriptor uintptr) {
+			algorithm, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			require.NoError(t, err)
+			require.Equal(t, "reno", algorithm)
+		}))
+	}
+}
+
 func TestUnsentLimitBoundsTheSendQueue(t *testing.T) {
 	const limitBytes = 64 << 10
 	f := newFixture(t)

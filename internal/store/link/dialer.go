@@ -42,7 +42,7 @@ type Dialer struct {
 // NewDialer returns a Dialer. A nil logger selects the default one.
 func NewDialer(nodeTransport *transport.Transport, logger *slog.Logger) *Dialer {
 	limitUnsent := transport.NewTCPOptionSetter(unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-	d := &Dialer{transport: nodeTransport.WithProtocols(Protocol.ListNames()).WithSocketControl(limitUnsent), logger: cmp.Or(logger, slog.Default())}
+	d := &Dialer{transport: nodeTransport.WithProtocols(Protocol.ListNames()).WithSocketControl(limitUnsent).WithReno(), logger: cmp.Or(logger, slog.Default())}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d
 }

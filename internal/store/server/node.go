@@ -104,7 +104,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := d.config.Transport.WithProtocols(link.Protocol.ListNames()).WithPendingLimit(limits.maxPendingCount).Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore, pki.RoleOperator)
+	listener, err := d.config.Transport.WithReno().WithProtocols(link.Protocol.ListNames()).WithPendingLimit(limits.maxPendingCount).Listen(d.config.ListenAddress, pki.RoleHost, pki.RoleStore, pki.RoleOperator)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
