@@ -34,6 +34,6 @@ func newPKIRevokeCommand() *cobra.Command {
 			scope = fmt.Sprintf("any host, store, operator or viewer certificate with serial number %s, whatever its name", *serialNumber)
 		}
 		return PrintResult(command, map[string]string{"role": request.Role, "name": request.Name, "serial_number": *serialNumber},
-			"Revoked %s.\nThe cluster has no list of issued certificates, so check that the intended one is refused. Each connected node enforces this within seconds.", scope)
+			"Revoked %s. The cluster has no list of issued certificates, so check that the intended one is refused. Each connected node enforces this within seconds.", scope)
 	})
 }
