@@ -19,6 +19,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/sliceset"
 	"drainless/internal/platform/testhook"
@@ -220,12 +221,11 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 		}
 		spec.ListStoreDisks()[index].Name, spec.ListStoreDisks()[index].PlugState = c.disks[value.Id].Name, diskPlugged
 	}
-	v := c.addVM(&record.Vm{
+	v := c.addVM(writes.Edit(c.writes, &record.Vm{
 		Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), IsActive: true, Owner: h.getFacts(placeholder).GetHolder(),
 		Labels: settings.Labels, MaxPauseNs: settings.MaxPauseNs, MaxThrottle: settings.MaxThrottle, AutoRestart: settings.AutoRestart,
-	})
+	}))
 	c.attachDisks(v)
-	c.writes.Create(v.Vm)
 	c.config.Logger.Warn("a host runs a VM that had no record; adopting it", "vm", spec.Name, "host", h.Name, "grant", report.GrantNumber)
 	v.reporters, placeholder.reporters = placeholder.reporters, nil
 	for _, reporter := range v.reporters {

@@ -98,7 +98,8 @@ func TestAdoptedVMKeepsItsSettings(t *testing.T) {
 				view := c.GetVM("late")
 				return []any{view.Spec.Pool, view.Spec.Group, view.Labels, view.MaxPauseNs, view.MaxThrottle, view.AutoRestart}
 			}
-			expected := getSettings()
+			expected, stored := getSettings(), findOnlyVMRecord(c)
+			require.Equal(t, stored.SettingsRevision, stored.SavedSettingsRevision, "a new leader must not send the settings again")
 			c.RestoreEtcd(backup)
 			c.WaitForVMCount(1)
 			require.Equal(t, expected, getSettings())

@@ -99,8 +99,7 @@ func (c *Core) createAttempt(v *vm, migration *apiv1.Migration) *attempt {
 	migration.VmId, migration.VmName, migration.Source = v.Spec.Id, v.Spec.Name, v.Owner.Host
 	migration.AttemptNumber, migration.Options = v.FailedAttemptCount+1, v.limitThrottle(migration.Options)
 	migration.State, migration.StartUnixNs = migrationInProgress, c.clock.Now().UnixNano()
-	a := c.addAttempt(&record.Attempt{Migration: migration, SourceBootId: v.Owner.BootId})
-	c.writes.Create(a.stored)
+	a := c.addAttempt(writes.Edit(c.writes, &record.Attempt{Migration: migration, SourceBootId: v.Owner.BootId}))
 	c.attempts.Trim()
 	return a
 }

@@ -63,6 +63,7 @@ func TestSourceOfASupersededAttemptIsUnsafeUntilTheDisksAreHeld(t *testing.T) {
 			endWait(c)
 			c.WaitForDrain(drainID)
 			require.True(t, c.GetHost("host-0").IsSafeToReboot)
+			require.Empty(t, findOnlyVMRecord(c).UnfencedSources)
 		})
 	}
 }

@@ -88,9 +88,12 @@ func TestVariablesOfARecordMoveToADiskThatARestoreKeeps(t *testing.T) {
 			c.WaitUntil("the record has no variables", func() bool { return len(findOnlyVMRecord(c).UefiVariables) == 0 })
 			expected := c.GetVM("vm").Spec.UefiVariablesDisk
 			require.NotNil(t, expected)
+			firstGrantNumber := c.GetVM("vm").GrantNumber
+			require.Equal(t, firstGrantNumber, findOnlyVMRecord(c).VariablesDiskGrantNumber)
 
 			c.RestoreEtcd(backup)
 			c.Sleep(time.Minute)
+			require.Equal(t, firstGrantNumber, findOnlyVMRecord(c).VariablesDiskGrantNumber)
 			require.Empty(t, findOnlyVMRecord(c).UefiVariables)
 			issueGrant(c)
 			require.Equal(t, expected.String(), c.GetVM("vm").Spec.UefiVariablesDisk.String())

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
@@ -42,6 +41,8 @@ type Host struct {
 	FailsLaunches bool
 	// LaunchError, if set, does the same with that error.
 	LaunchError error
+	// DiskChangeError, if set, fails each AddDisk.
+	DiskChangeError error
 	// LosesStoreAtResume makes each copy that resumes report a stall, and never hold its disks.
 	LosesStoreAtResume bool
 	// ResumeDelay is the time from the start of a copy's disks to its guest's first step.
@@ -263,14 +264,6 @@ func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.Hos
 		} else {
 			reply(&nodepb.CommandReply{Assignment: current.assignment})
 		}
-	case *nodepb.HostCommand_SaveVmSettings:
-		if current, ok := h.getVM(body.SaveVmSettings.VmId).machine.GetCopy().(*simulatedCopy); !ok {
-			reply(handoff.NewReply(errors.New("the host has no copy of the VM")))
-		} else {
-			current.assignment = proto.CloneOf(current.assignment)
-			current.assignment.Settings = body.SaveVmSettings.Settings
-			reply(handoff.NewReply(nil))
-		}
 	case *nodepb.HostCommand_ControlGuest:
 		if current := h.getVM(body.ControlGuest.VmId).copy; current == nil || !current.isRunning {
 			reply(handoff.NewReply(errors.New("the guest is not running")))
@@ -279,6 +272,8 @@ func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.Hos
 			h.ConsoleInput = append(h.ConsoleInput, input...)
 			reply(&nodepb.CommandReply{GuestStatus: &apiv1.GuestStatus{Phase: apiv1.GuestPhase_GUEST_PHASE_RUNNING, AcceptedInputBytes: uint32(len(input))}})
 		}
+	default:
+		h.executeCopyCommand(command, reply)
 	}
 }
 

@@ -46,6 +46,8 @@ type Store struct {
 	StoreWithoutHost string
 	// Refusal is the reason of the last RefuseStore.
 	Refusal string
+	// Task is the last one that it has got. It makes no progress without ReportTask.
+	Task *nodepb.StartTask
 
 	world          *World
 	startCount     uint64
@@ -154,6 +156,13 @@ func (s *Store) SendHeartbeat(reports ...*nodepb.SegmentReport) {
 	}
 }
 
+// ReportTask sends report for s.Task.
+func (s *Store) ReportTask(report *nodepb.TaskReport) {
+	report.Id, s.Health.Tasks = s.Task.Id, []*nodepb.TaskReport{report}
+	s.SendHeartbeat()
+	s.Health.Tasks = nil
+}
+
 // HandleCommand executes a command that arrived on link.
 func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.StoreCommand) {
 	if s.link != link {
@@ -167,6 +176,7 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 		s.Refusal, s.link = refusal.Reason, nil
 		link.OnClose()
 	}
+	s.Task = cmp.Or(command.GetStartTask(), s.Task)
 	reports := s.describeSegments(command.GetDescribe())
 	for _, proposal := range command.GetPropose().GetProposals() {
 		if report := s.answerProposal(proposal); report != nil {

@@ -34,6 +34,10 @@ type invariantState struct {
 }
 
 func (t *Term) observeRecord(value record.Record) {
+	// Before the term has begun, value may be a loaded record of an earlier release.
+	if contradiction := findContradiction(value); contradiction != "" && t.Term == t {
+		t.T.Errorf("the core has written %s, in which %s", value.GetKey(), contradiction)
+	}
 	change := record.Encode(value)
 	t.idleTime, t.checkedIdleTime = 0, 0
 	if t.isResynchronizing {
@@ -58,6 +62,7 @@ func (t *Term) checkQuiescence() {
 	if t.idleTime += TickInterval; t.idleTime < quiescenceDelay+2*t.checkedIdleTime {
 		return
 	}
+	t.checkEmptiedHostCounts()
 	t.checkedIdleTime, t.isResynchronizing = t.idleTime, true
 	t.Core.QueueAllObjects()
 	t.Core.Settle()

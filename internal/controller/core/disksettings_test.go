@@ -1,0 +1,33 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/coretest"
+)
+
+func TestDiskSettingsReachTheGuestAlsoDuringAMigration(t *testing.T) {
+	for _, isMigrating := range []bool{false, true} {
+		c := coretest.NewCluster(t, 1, 2, 3)
+		vmID := c.CreateVM("vm", "host-0").Spec.Id
+		if isMigrating {
+			c.SetTransferTime(time.Second)
+			c.StartMigration("vm", "host-1")
+			c.WaitUntil("the attempt is open", func() bool { return c.GetVM("vm").MigrationId != 0 })
+		}
+		const sizeBytes, maxIOPS, maxBytesPerSecond = 96 * coretest.Mebibyte, 100, 8 * coretest.Mebibyte
+		coretest.MustCall(c, (*core.Core).UpdateDisk, &apiv1.UpdateDiskRequest{
+			Name: "vm-0", SizeBytes: new(uint64(sizeBytes)), MaxIops: new(uint64(maxIOPS)), MaxBytesPerSecond: new(uint64(maxBytesPerSecond)),
+		})
+		c.RestartController(0)
+		view := c.GetVM("vm")
+		for _, spec := range []*apiv1.DiskSpec{view.Spec.Disks[0], c.World.GetHost(view.Host).GetAssignment(vmID).Spec.Disks[0]} {
+			require.Equal(t, []uint64{sizeBytes, maxIOPS, maxBytesPerSecond}, []uint64{spec.SizeBytes, spec.MaxIops, spec.MaxBytesPerSecond})
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package wave_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/coretest"
+	"drainless/internal/controller/record"
+)
+
+func getFirstMemberRecord(c *coretest.Cluster) *record.WaveHost {
+	c.Sleep(coretest.ReconnectDelay)
+	return coretest.ListRecords[*record.WaveHost](c)[0]
+}
+
+// A controller of release e5a5bb6 decides by these two fields.
+func TestMemberRecordHasTheOperatorsCordonAndTheClaimedBoot(t *testing.T) {
+	c := coretest.NewFilledCluster(t, 2)
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	c.CordonHosts("host-0")
+	c.Hosts[0].Reboot(0)
+	c.Sleep(time.Second)
+	require.Equal(t, []string{"host-0"}, c.ClaimHosts(0))
+	member := getFirstMemberRecord(c)
+	require.True(t, member.StaysCordoned)
+	require.Equal(t, c.Hosts[0].GetBootID(), member.SafeBootId)
+}
+
+func TestMemberRecordHasTheNetworksFromBeforeThePatch(t *testing.T) {
+	c := newNetworkCluster(t, &apiv1.NetworkStatus{Mtu: 9000}, &apiv1.NetworkStatus{Mtu: 9000})
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	networks := getFirstMemberRecord(c).PreviousNetworks
+	require.Len(t, networks, 1)
+	require.EqualValues(t, 9000, networks[0].Mtu)
+}
+
+func TestArrivalsBeforeAPatchDoNotCountAfterIt(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	c.Sleep(time.Second)
+	coretest.RestartWithEditedRecords(c, func(member *record.WaveHost) { member.HasReceivedVm, member.FailedArrivalCount = true, 2 })
+	c.RebootClaimedHosts(time.Second, nil)
+	member := getFirstMemberRecord(c)
+	require.Equal(t, coretest.HostDone, member.Host.Phase)
+	require.False(t, member.HasReceivedVm)
+	require.Zero(t, member.FailedArrivalCount)
+}
+
+func TestWaveOverAStoreNodeKeepsItsCordonAcrossAFailover(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 3, 3)
+	c.Hosts[2].PowerOff()
+	c.Sleep(time.Second)
+	c.ConfirmDown(c.Hosts[2])
+	c.RemoveHost("host-2")
+	c.StartWave(coretest.NewHookPolicy(1), "store-2")
+	c.WaitForPhase(coretest.HostSafe)
+	require.True(t, getFirstMemberRecord(c).Machine.GetIsCordoned())
+	c.RestartController(0)
+	c.Sleep(10 * time.Second)
+	require.Equal(t, []string{"store-2"}, c.ClaimHosts(0))
+}
+
+func TestWaveRecordsWhereItsVMsWereLost(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 3, 3)
+	c.CreateVM("moved", "host-0")
+	c.CreateVM("resident", "host-2")
+	c.CordonHosts("host-2")
+	c.SetTransferTime(time.Second)
+	c.StartWave(coretest.NewHookPolicy(1), "host-0", "host-2")
+	c.WaitUntil("a VM has moved", func() bool { return c.GetLastMigration().GetState() == coretest.MigrationCompleted })
+	for _, h := range c.Hosts {
+		h.Reboot(0)
+	}
+	c.Sleep(5 * time.Second)
+	require.Equal(t, []string{"host-1"}, coretest.ListRecords[*record.Wave](c)[0].OutsideLossHosts)
+	hosts := c.ListWaveHosts()
+	require.Len(t, append(hosts[0].LostVmNames, hosts[1].LostVmNames...), 1)
+}
+
+func TestRolloutPassesOnItsProofsUntilItHarmsAVM(t *testing.T) {
+	c := coretest.NewFilledCluster(t, 5)
+	policy := coretest.NewHookPolicy(1)
+	policy.Rollout = "january"
+	startWave := func(names ...string) (inheritedCount uint32) {
+		id := c.StartWave(policy, names...)
+		for _, stored := range coretest.ListRecords[*record.Wave](c) {
+			if stored.Drain.Id == id {
+				inheritedCount = stored.InheritedProvenCount
+			}
+		}
+		return inheritedCount
+	}
+	require.Zero(t, startWave("host-0", "host-1", "host-2"))
+	c.RebootClaimedHosts(time.Second, nil)
+	require.Positive(t, startWave("host-3"))
+	c.WaitForPhase(coretest.HostSafe)
+	c.Hosts[1].Reboot(0)
+	c.Sleep(time.Second)
+	c.WaitForWave(coretest.WaveHalted)
+	c.ControlWave(coretest.WaveAbort)
+	require.Zero(t, startWave("host-4"))
+}
+
+func TestLateProofWidensTheCurrentStage(t *testing.T) {
+	c := coretest.NewFilledCluster(t, 16)
+	policy := coretest.NewHookPolicy(16)
+	policy.FirstStageHostCount = 3
+	key := (&record.Wave{Drain: &apiv1.Drain{Id: c.StartWave(policy, c.ListHostNames(16)...)}}).GetKey()
+	secondStageSizes := map[uint32]bool{}
+	c.Repeat(coretest.TickInterval, func() {
+		value, err := record.Decode(key, c.Etcd[key])
+		require.NoError(t, err)
+		if stored := value.(*record.Wave); stored.StageNumber == 2 {
+			secondStageSizes[stored.StageHostCount] = true
+		}
+	})
+	require.Equal(t, coretest.WaveFinished, c.RebootClaimedHosts(3*time.Second, nil).State)
+	require.Len(t, secondStageSizes, 2)
+}
