@@ -62,7 +62,7 @@ func TestEndStateOutlivesTheAgentUntilItIsAcknowledged(t *testing.T) {
 	v.RunCallback(func() {
 		v.SaveRecord(&handoff.Record{FormatVersion: handoff.RecordFormatVersion, VmId: 7, GrantNumber: 2, AttemptId: 9, HasEndedHere: true})
 		v.recordUEFIVariables(2, []byte("variables"))
-		v.saveEndState([][]byte{[]byte("positions")})
+		v.saveEndState([][]byte{[]byte("positions")}, nil)
 	})
 	restartAgent := func() (*agent, *nodepb.CopyReport) {
 		a := startTestAgent(t, path)

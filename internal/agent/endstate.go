@@ -8,22 +8,28 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/vmm/libvirt"
 )
 
-// endStateSuffix follows the name of the record beside which the store states and UEFI variables
+// endStateSuffix follows the name of the record beside which the store states, saved image and UEFI variables
 // of an ended copy are kept, as a CopyReport, until the controller has acknowledged them.
 const endStateSuffix = ".end"
 
 func (v *vm) getEndStatePath() string { return v.records.path + endStateSuffix }
 
 // saveEndState precedes the removal of the copy's directory. An earlier agent may have saved it and removed that already.
-func (v *vm) saveEndState(storeStates [][]byte) {
+func (v *vm) saveEndState(storeStates, savedDiskStates [][]byte) {
 	grantNumber := v.records.record.GetGrantNumber()
 	if v.endState.GetGrantNumber() != grantNumber {
 		v.endState = &nodepb.CopyReport{GrantNumber: grantNumber}
 	}
 	if len(v.endState.StoreStates) == 0 {
 		v.endState.StoreStates = storeStates
+	}
+	if imageID, err := libvirt.LoadImageID(v.agent.runtime.getCopyPath(v.id, grantNumber)); err != nil {
+		v.host.Logger.Error("a saved image of the domain will be refused", "error", err)
+	} else if imageID != 0 && v.endState.SavedImage == nil {
+		v.endState.SavedImage = &nodepb.SavedImage{Id: imageID, DiskStates: savedDiskStates}
 	}
 	if v.observations.uefiGrantNumber == grantNumber && len(v.observations.uefiVariables) > 0 {
 		v.endState.UefiVariables, v.observations.uefiVariables = v.observations.uefiVariables, nil
@@ -46,7 +52,7 @@ func (v *vm) loadEndState() {
 
 func (v *vm) addEndStateToReport(report *nodepb.CopyReport) {
 	if report.HasEndedHere && v.endState.GetGrantNumber() == report.GrantNumber && v.endState != nil {
-		report.StoreStates, report.UefiVariables = v.endState.StoreStates, v.endState.UefiVariables
+		report.StoreStates, report.UefiVariables, report.SavedImage = v.endState.StoreStates, v.endState.UefiVariables, v.endState.SavedImage
 	}
 }
 

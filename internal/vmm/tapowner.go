@@ -8,9 +8,15 @@ import (
 
 // Disks are the devices of an instance whose VMM the agent does not control.
 type Disks interface {
-	// SetStopsDrained makes a stop by the front end wait for the pending requests, as a saved image needs.
-	SetStopsDrained(isDrained bool)
-	HasPendingRequests() bool
+	// EnableSaves is for a VMM that can end with its guest in a saved image.
+	EnableSaves()
+	// ImportSavedStates follows EnableSaves, with the disks' states from that end. onOutdated runs before
+	// the reply to a start whose rings are those of another image.
+	ImportSavedStates(states [][]byte, onOutdated func()) error
+	// SetConnectionCheck calls isInert for each new connection. One for which it returns true starts no device.
+	SetConnectionCheck(isInert func() bool)
+	// CheckStopped returns an error if a device runs.
+	CheckStopped() error
 	// GetStopTime returns the earliest time at which one of the stopped devices has stopped after since, or the zero time.
 	GetStopTime(since time.Time) time.Time
 }

@@ -32,10 +32,41 @@ libvirt asks for the destination's lease only after the source's QEMU has report
 ## Other choices
 
 - **Starts and moves** are the controller's ordinary ones. The hook repeats one idempotent request until it has a copy, so a failover needs no state.
-- **Saved images.** A stop outside an attempt drains. The agent puts a random id into the domain's metadata after each start of the vCPUs, and the controller stores it with the grant counter when the copy ends as saved. A grant number alone would accept a memory snapshot of the same boot. The price is a few milliseconds after a boot in which a save gets no valid id.
 - **Domains are counted from libvirt's pid files,** not through its API, so a dead libvirtd or a missing `--libvirt-uri` hides none. On a developer's machine with a running domain, a local cluster's drains therefore never finish.
 - **The reason of an end** comes from the hook `release`, which needs libvirt 10.5. Events would have needed a subscription that survives libvirtd's restarts.
 - **Frames** use the existing mirrors, without the pinned bridge entry, since the source's tap ends 13 ms after the resume. 100 migrations lost 0 of 31,913 datagrams, and forwarded 4,298 frames; another 100 lost 0 of 65,521.
+
+## Saved images
+
+The agent puts a random id into the domain's metadata after each start of the vCPUs, and the controller stores it with the grant counter when the copy ends. A grant number alone would accept a memory snapshot of the same boot. The price is a few milliseconds after a boot in which a save gets no valid id. The grants of a snapshot advance the stored counter.
+
+At first a stop outside an attempt drained, so that the image needed no log. That lost guests in three ways, each reproduced with frozen store nodes:
+
+| Fault | Cause |
+|---|---|
+| libvirtd is killed during the drain | QEMU sends its late reply to `stop` on the next libvirtd's connection. That takes it for the reply to another command, and kills the domain. |
+| The agent is down at the stop | Nothing drains. A paused QEMU starts the disk when it reconnects, and does not stop it for a save, so the image has the old position beside the new ring: "VQ 0 size 0x100 < last_avail_idx 0x37 - used_idx 0x137". |
+| The agent is down at the end of the save | [QEMU 11.1 crashes](../bugs/qemu/save-without-agent.md). Other versions save an image whose pending requests are in no log. |
+
+Now a save is a handoff whose destination comes later:
+
+- **No stop drains.** The logs go to the controller with the end of the copy, and come back with the answer to the restore. The cold start recovers, and then replays them. A drained disk would need about 40 bytes, and each pending request adds about 5. A file on the host would not outlast the reboot for which domains are saved.
+- **Every end reports the id,** whatever its reason, since the hook `release` does not reach an agent that is down. No image has the id unless it was saved since the guest last ran.
+- **A connection that a paused QEMU makes is inert,** and is closed at the resume. Refusing it instead was simpler and failed: it kept the disk disconnected, so QEMU 11.1 crashed in 2 of 2 saves.
+- **The release of the lease reaches the agent,** which waits for its disks' connections and gives them to a holder process. That costs one process for each paused domain, and a poll of its state four times a second.
+
+`restore --xml` replaces the XML before the hook sees it, so the latest id let an older image through. The options were:
+
+| Option | Result |
+|---|---|
+| The hook reads the image's header | Not built. It gets no path, and `save-image-define` rewrites the header. |
+| The id is in an element that libvirt's ABI check protects | None of those can be changed while the domain runs. |
+| The rings' positions, which the log has | They can be equal in two boots that did the same. They remain the only check if the agent has died since the stop. |
+| **Also a CRC-32 of each ring at the stop** | Chosen. The descriptors have the addresses of the latest requests' buffers. QEMU starts its disks before its vCPUs, so the agent kills it instead of replying. |
+
+An image from before the guest's driver had used any disk passes, and has cached nothing. If the agent restarts between a restore that stays paused and the resume, the log's own check remains: the disk does not start, but the guest runs.
+
+`migrate --offline` calls the hook `migrate` and no other, so the next start was taken for a migration. It is now a cold start if the controller answers that the VM is inactive.
 
 ## What failed
 
@@ -45,7 +76,7 @@ libvirt asks for the destination's lease only after the source's QEMU has report
 - Every libvirt call of the tests took 1.8 s. It probed QEMU again each time, because only its probe could open `/dev/kvm`.
 - The first measurements used fio, whose passes restart: 16 of 100 migrations carried nothing, and its start-up under TCG took 6 of about 80 echoes past 200 ms.
 
-A tester who had not written the code found five more. A domain named `driver` was not counted. The import ignored `<backingStore>`, dropped `<blockio>` and accepted a domain with a managed save; it now refuses those. **Still open:** `virsh restore --xml` replaces the XML before the hook sees it, so the current id lets an older image through. The id would have to be in the migration stream, or the hook would have to read the image's own header.
+A tester who had not written the code found five more. A domain named `driver` was not counted. The import ignored `<backingStore>`, dropped `<blockio>` and accepted a domain with a managed save; it now refuses those.
 
 ## Options for the gap
 
@@ -67,16 +98,5 @@ The agents ran at normal priority: this machine refuses to raise `RLIMIT_RTPRIO`
 The 132 cases ran three times with faults of 3 s. In the last run 127 kept the guest running, and 5 lost it to a kill of the only QEMU that had its memory; its disks had every marker afterwards. The 72 cases of the agents, lease servers, hosts and the destination's libvirtd also ran with `-fault-duration 18s` and the daemons built with `-race`: every guest ran on, and no race was reported.
 
 ## Next
-
-The tester also found these, which are open and have no test. The first two lose a guest, so they come first.
-
-| Steps | Result |
-|---|---|
-| With requests pending, kill and restart the agent during `virsh managedsave` | QEMU crashes, 3 of 3. Killing libvirtd instead also lost the guest, 1 of 1. |
-| With requests pending, kill the agent, `virsh suspend`, restart the agent, `virsh managedsave`, `virsh start` | QEMU cannot load the image, 3 of 3. The requests that the stop abandoned are probably in neither the image nor a log. |
-| `snapshot create --vm` of a saved domain | Its grant invalidates the image. |
-| `virsh migrate --offline`, then `virsh start` on the destination | The first start fails with "is not running". |
-
-An untried idea for `restore --xml`: record each ring's base at the save, and refuse a device start whose bases differ.
 
 KVM, the package's units under systemd, AppArmor and vhost-net are untested. A rollback after the destination's QEMU has announced the guest's address is corrected only by the guest's next frame. `--moved-externally` cannot be changed after the creation.

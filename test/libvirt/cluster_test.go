@@ -66,7 +66,7 @@ func startCluster(t *testing.T, hostCount int) *testCluster {
 
 func (c *testCluster) setStorageLatency(latency time.Duration) {
 	for _, store := range c.GetNodes(pki.RoleStore) {
-		require.NoError(c.T, store.UpdateFaults(c.Context, func(settings *fault.Settings) { settings.Storage.Latency = latency }))
+		require.NoError(c.T, store.UpdateFaults(c.Context, func(settings *fault.Settings) { settings.Storage = fault.StorageLatency{Latency: latency} }))
 	}
 }
 

@@ -49,6 +49,9 @@ func TestAHostWithADomainIsNotSafeToReboot(t *testing.T) {
 	waitForReason(`such as "foreign"`)
 	source.libvirtd.start()
 	source.waitUntilReady()
+	// Unlike a destroy, a suspend waits until libvirtd has reconnected to the domain.
+	source.runVirsh("suspend", foreign.name)
+	waitForReason(`such as "foreign"`)
 	source.runVirsh("destroy", foreign.name)
 	c.WaitUntil("the host is safe", func() bool { return c.GetHost(source.name).IsSafeToReboot })
 }

@@ -110,7 +110,7 @@ func (h *host) listEntryArguments() []string {
 
 func (h *host) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, "nsenter", append(h.listEntryArguments()[1:], arguments...)...)
-	command.Env = []string{"PATH=/usr/sbin:/usr/bin:/run/programs"}
+	command.Env = []string{"PATH=/usr/sbin:/usr/bin:/run/programs:/var/guest"}
 	return command
 }
 

@@ -101,7 +101,7 @@ func (o *observer) watchProcess(p *qemuProcess, conn net.Conn) {
 				}
 			case message.Event == "STOP":
 				p.isRunning, p.lastRunTime = false, eventTime
-			case message.Event == "MIGRATION" && message.Data.Status == "active" && p.isRunning && o.onCopy != nil:
+			case message.Event == "MIGRATION" && message.Data.Status == "active" && !p.firstRunTime.IsZero() && o.onCopy != nil:
 				go o.onCopy()
 				o.onCopy = nil
 			}

@@ -169,8 +169,11 @@ func TestADomainRunsOnOneHost(t *testing.T) {
 	first.requireVirshError("have been used since this image was saved", "start", d.name)
 	first.runVirsh("managedsave-remove", d.name)
 
-	t.Log("a host whose agent is down may still run it")
+	t.Log("a start after the migration of only the definition")
+	second.runVirsh("migrate", d.name, first.getURI(), "--offline", "--persistent")
 	first.runVirsh("start", d.name)
+
+	t.Log("a host whose agent is down may still run it")
 	first.agent.Kill()
 	second.requireVirshError("confirm-down "+first.name, "start", d.name)
 	require.NoError(t, first.agent.Start(t.Context()))

@@ -65,7 +65,7 @@ type Host struct {
 	// OnUEFIVariables is vmm.Config.OnUEFIVariables as a callback.
 	OnUEFIVariables func(grantNumber uint32, compressed []byte)
 	// OnEnded is a callback that precedes the removal of the directory of a copy that ends here. It may be nil.
-	OnEnded func(storeStates [][]byte)
+	OnEnded func(storeStates, savedDiskStates [][]byte)
 	// OnQEMUMachine is a callback for each launched or adopted QEMU.
 	OnQEMUMachine func(grantNumber uint32, machine *apiv1.QemuMachine)
 	// OnDiskImpact is a callback, and may be nil.
@@ -385,20 +385,22 @@ func (i *Instance) killGuest(done func()) {
 func (i *Instance) releaseResources(done func(storeStates [][]byte)) {
 	volumes, guest := i.volumes, i.guest
 	i.state, i.volumes, i.guest = stateReleased, nil, nil
-	var storeStates [][]byte
+	var storeStates, savedDiskStates [][]byte
 	hasEndedHere := !i.isDropped() && i.host.OnEnded != nil
 	i.host.Scheduler.StartWork(func() error {
 		var errs []error
 		if volumes != nil {
 			volumes.Suspend()
-			storeStates = volumes.ExportStoreStates()
+			if storeStates = volumes.ExportStoreStates(); hasEndedHere {
+				savedDiskStates = volumes.ExportSavedStates()
+			}
 			errs = append(errs, volumes.Close())
 		}
 		if guest != nil {
 			errs = append(errs, guest.Close())
 		}
 		if hasEndedHere {
-			i.host.Scheduler.RunCallback(func() { i.host.OnEnded(storeStates) })
+			i.host.Scheduler.RunCallback(func() { i.host.OnEnded(storeStates, savedDiskStates) })
 		}
 		return errors.Join(append(errs, i.directory.Remove())...)
 	}, func(err error) {

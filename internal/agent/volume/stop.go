@@ -1,20 +1,44 @@
 package volume
 
 import (
-	"slices"
+	"fmt"
 	"time"
 )
 
-// SetStopsDrained implements vmm.Disks.
-func (s *Set) SetStopsDrained(isDrained bool) {
+// EnableSaves implements vmm.Disks.
+func (s *Set) EnableSaves() {
 	for _, v := range s.listBlockVolumes() {
-		v.device.SetStopsDrained(isDrained)
+		v.device.EnableSaves()
 	}
 }
 
-// HasPendingRequests implements vmm.Disks.
-func (s *Set) HasPendingRequests() bool {
-	return slices.ContainsFunc(s.listBlockVolumes(), func(v *volume) bool { return v.device.GetPendingCount() > 0 })
+// ExportSavedStates returns the state of each disk that a saved image of the guest lacks.
+func (s *Set) ExportSavedStates() (states [][]byte) {
+	for _, v := range s.listBlockVolumes() {
+		states = append(states, v.device.ExportSavedState())
+	}
+	return states
+}
+
+// ImportSavedStates implements vmm.Disks.
+func (s *Set) ImportSavedStates(states [][]byte, onOutdated func()) error {
+	volumes := s.listBlockVolumes()
+	if len(states) != len(volumes) {
+		return fmt.Errorf("the VM was saved with %d disks, and has %d", len(states), len(volumes))
+	}
+	for index, v := range volumes {
+		if err := v.device.ImportSavedState(states[index], onOutdated); err != nil {
+			return fmt.Errorf("restore disk %s: %w", v.spec.Name, err)
+		}
+	}
+	return nil
+}
+
+// SetConnectionCheck implements vmm.Disks.
+func (s *Set) SetConnectionCheck(isInert func() bool) {
+	for _, v := range s.listBlockVolumes() {
+		v.device.SetConnectionCheck(isInert)
+	}
 }
 
 // GetStopTime implements vmm.Disks.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
@@ -16,6 +17,9 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
+
+// maxSavedImageBytes exceeds the logs of a VM whose disks all have their most pending requests, and fits a write to etcd.
+const maxSavedImageBytes = 1 << 20
 
 // domainVM applies package domains to a VM, which is nil if the request names none.
 type domainVM struct {
@@ -40,6 +44,9 @@ func (d domainVM) answerRequest(h *host, request *nodepb.DomainRequest) {
 	if request.SavedImageId != 0 && !facts.IsAccepted {
 		_, err := v.grants.Authorize(grants.ForGrant)
 		facts.MayLackGrants = err != nil || v.grants.IsStale() || v.grants.NeedsManualStart()
+	}
+	if answer.IsInactive = !v.IsActive && v.Start == nil && v.attempt == nil; request.SavedImageId != 0 && request.SavedImageId == v.SavedImageId {
+		answer.SavedDiskStates = v.SavedDiskStates
 	}
 	action, reason := domains.Decide(request, facts)
 	answer.IsAccepted, answer.IsRefused, answer.Reason = facts.IsAccepted, action == domains.Refuse, reason
@@ -82,8 +89,13 @@ func (v *vm) requestMove(requestID uint64, request *apiv1.MigrateVmRequest, now 
 func (d domainVM) recordSavedImage(h *host, report *nodepb.CopyReport) {
 	v := d.vm
 	isOwner := d.core.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber
-	if imageID := report.GetSavedImageID(); imageID != 0 && isOwner && v.Spec.GetLibvirt() != nil {
-		v.edit().SavedImageId, v.edit().SavedGrantNumber = imageID, v.LastGrantNumber
+	image := report.SavedImage
+	if image == nil || !report.HasEndedHere || !isOwner || v.Spec.GetLibvirt() == nil || proto.Size(image) > maxSavedImageBytes {
+		return
+	}
+	// The same id is that of a restore whose guest has not run, and may have had an outdated image.
+	if v.edit().SavedGrantNumber = v.LastGrantNumber; image.Id != v.SavedImageId {
+		v.edit().SavedImageId, v.edit().SavedDiskStates = image.Id, image.DiskStates
 	}
 }
 

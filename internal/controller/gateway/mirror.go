@@ -153,7 +153,7 @@ func (m *hostMirror) unwrap(envelope *relay.Envelope) *nodepb.HostCommand {
 		delete(m.results, acknowledgement.AttemptId)
 		if report := m.copies[acknowledgement.VmId]; report.GetHasEndedHere() && report.AttemptId == acknowledgement.AttemptId {
 			report = proto.CloneOf(report) // The relay may still be sending it.
-			report.StoreStates, report.UefiVariables, m.copies[report.VmId] = nil, nil, report
+			report.StoreStates, report.UefiVariables, report.SavedImage, m.copies[report.VmId] = nil, nil, nil, report
 		}
 	}
 	return command

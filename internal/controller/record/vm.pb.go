@@ -206,8 +206,10 @@ type Vm struct {
 	// The image in which libvirt has saved the last copy, and last_grant_number at that time. A later grant outdates it.
 	SavedImageId     uint64 `protobuf:"fixed64,150,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
 	SavedGrantNumber uint32 `protobuf:"varint,151,opt,name=saved_grant_number,json=savedGrantNumber,proto3" json:"saved_grant_number,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// nodepb.SavedImage.disk_states.
+	SavedDiskStates [][]byte `protobuf:"bytes,152,rep,name=saved_disk_states,json=savedDiskStates,proto3" json:"saved_disk_states,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Vm) Reset() {
@@ -497,6 +499,13 @@ func (x *Vm) GetSavedGrantNumber() uint32 {
 		return x.SavedGrantNumber
 	}
 	return 0
+}
+
+func (x *Vm) GetSavedDiskStates() [][]byte {
+	if x != nil {
+		return x.SavedDiskStates
+	}
+	return nil
 }
 
 type WaveArrival struct {
@@ -1048,7 +1057,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xbd\x0e\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xea\x0e\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12<\n" +
@@ -1089,7 +1098,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x12start_grant_number\x18F \x01(\rR\x10startGrantNumber\x12)\n" +
 	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSources\x12%\n" +
 	"\x0esaved_image_id\x18\x96\x01 \x01(\x06R\fsavedImageId\x12-\n" +
-	"\x12saved_grant_number\x18\x97\x01 \x01(\rR\x10savedGrantNumber\x1a9\n" +
+	"\x12saved_grant_number\x18\x97\x01 \x01(\rR\x10savedGrantNumber\x12+\n" +
+	"\x11saved_disk_states\x18\x98\x01 \x03(\fR\x0fsavedDiskStates\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +

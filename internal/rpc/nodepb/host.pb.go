@@ -883,6 +883,8 @@ type CopyReport struct {
 	// With has_ended_here, until an AcknowledgeResult with attempt_id: the store
 	// client's final state of each disk, in the order of the spec.
 	StoreStates [][]byte `protobuf:"bytes,13,rep,name=store_states,json=storeStates,proto3" json:"store_states,omitempty"`
+	// Like store_states. It is unset unless libvirt may have saved the guest.
+	SavedImage *SavedImage `protobuf:"bytes,152,opt,name=saved_image,json=savedImage,proto3" json:"saved_image,omitempty"`
 	// Of a running copy or, with has_ended_here, of the last one when it ended.
 	GuestState       v1.GuestState `protobuf:"varint,14,opt,name=guest_state,json=guestState,proto3,enum=drainless.v1.GuestState" json:"guest_state,omitempty"`
 	GuestStateDetail string        `protobuf:"bytes,15,opt,name=guest_state_detail,json=guestStateDetail,proto3" json:"guest_state_detail,omitempty"`
@@ -1068,6 +1070,13 @@ func (x *CopyReport) GetUnacknowledgedPeers() []string {
 func (x *CopyReport) GetStoreStates() [][]byte {
 	if x != nil {
 		return x.StoreStates
+	}
+	return nil
+}
+
+func (x *CopyReport) GetSavedImage() *SavedImage {
+	if x != nil {
+		return x.SavedImage
 	}
 	return nil
 }
@@ -3047,21 +3056,80 @@ func (x *DomainRequest) GetSavedImageId() uint64 {
 	return 0
 }
 
+// SavedImage completes the image that libvirt has saved, if any, since the guest last ran.
+type SavedImage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The image has it in its XML.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The ring checksums and the in-flight log of each disk, in the order of the spec.
+	DiskStates    [][]byte `protobuf:"bytes,2,rep,name=disk_states,json=diskStates,proto3" json:"disk_states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedImage) Reset() {
+	*x = SavedImage{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedImage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedImage) ProtoMessage() {}
+
+func (x *SavedImage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedImage.ProtoReflect.Descriptor instead.
+func (*SavedImage) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *SavedImage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SavedImage) GetDiskStates() [][]byte {
+	if x != nil {
+		return x.DiskStates
+	}
+	return nil
+}
+
 type DomainAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The controller has recorded the request, in this answer or an earlier one.
 	IsAccepted bool `protobuf:"varint,2,opt,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
 	// No copy follows. Otherwise reason says what the request waits for, if anything.
-	IsRefused     bool   `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
-	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRefused bool   `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	Reason    string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The VM does not run, start or move.
+	IsInactive bool `protobuf:"varint,5,opt,name=is_inactive,json=isInactive,proto3" json:"is_inactive,omitempty"`
+	// The SavedImage.disk_states of the request's saved_image_id.
+	SavedDiskStates [][]byte `protobuf:"bytes,6,rep,name=saved_disk_states,json=savedDiskStates,proto3" json:"saved_disk_states,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DomainAnswer) Reset() {
 	*x = DomainAnswer{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3141,7 @@ func (x *DomainAnswer) String() string {
 func (*DomainAnswer) ProtoMessage() {}
 
 func (x *DomainAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3154,7 @@ func (x *DomainAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainAnswer.ProtoReflect.Descriptor instead.
 func (*DomainAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{32}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DomainAnswer) GetRequestId() uint64 {
@@ -3117,6 +3185,20 @@ func (x *DomainAnswer) GetReason() string {
 	return ""
 }
 
+func (x *DomainAnswer) GetIsInactive() bool {
+	if x != nil {
+		return x.IsInactive
+	}
+	return false
+}
+
+func (x *DomainAnswer) GetSavedDiskStates() [][]byte {
+	if x != nil {
+		return x.SavedDiskStates
+	}
+	return nil
+}
+
 // ConfigureDisks gives disks of a VM's copy their sizes and limits. The reply comes once they apply.
 type ConfigureDisks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3128,7 +3210,7 @@ type ConfigureDisks struct {
 
 func (x *ConfigureDisks) Reset() {
 	*x = ConfigureDisks{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3222,7 @@ func (x *ConfigureDisks) String() string {
 func (*ConfigureDisks) ProtoMessage() {}
 
 func (x *ConfigureDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3235,7 @@ func (x *ConfigureDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureDisks.ProtoReflect.Descriptor instead.
 func (*ConfigureDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{33}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConfigureDisks) GetVmId() uint64 {
@@ -3181,7 +3263,7 @@ type DiskSettings struct {
 
 func (x *DiskSettings) Reset() {
 	*x = DiskSettings{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3275,7 @@ func (x *DiskSettings) String() string {
 func (*DiskSettings) ProtoMessage() {}
 
 func (x *DiskSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3288,7 @@ func (x *DiskSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSettings.ProtoReflect.Descriptor instead.
 func (*DiskSettings) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{34}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DiskSettings) GetSpec() *v1.DiskSpec {
@@ -3237,7 +3319,7 @@ type AddDisk struct {
 
 func (x *AddDisk) Reset() {
 	*x = AddDisk{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3331,7 @@ func (x *AddDisk) String() string {
 func (*AddDisk) ProtoMessage() {}
 
 func (x *AddDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3344,7 @@ func (x *AddDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDisk.ProtoReflect.Descriptor instead.
 func (*AddDisk) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{35}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AddDisk) GetVmId() uint64 {
@@ -3305,7 +3387,7 @@ type RemoveDisk struct {
 
 func (x *RemoveDisk) Reset() {
 	*x = RemoveDisk{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3399,7 @@ func (x *RemoveDisk) String() string {
 func (*RemoveDisk) ProtoMessage() {}
 
 func (x *RemoveDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3412,7 @@ func (x *RemoveDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDisk.ProtoReflect.Descriptor instead.
 func (*RemoveDisk) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{36}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveDisk) GetVmId() uint64 {
@@ -3416,7 +3498,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x0f\n" +
-	"\rHostHeartbeat\"\xd2\t\n" +
+	"\rHostHeartbeat\"\x8e\n" +
+	"\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
 	"\x0fhas_exiting_vmm\x18- \x01(\bR\rhasExitingVmm\x12,\n" +
@@ -3440,7 +3523,9 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x0ehas_ended_here\x18\v \x01(\bR\fhasEndedHere\x122\n" +
 	"\x15is_dropped_by_restart\x18\xc8\x01 \x01(\bR\x12isDroppedByRestart\x121\n" +
 	"\x14unacknowledged_peers\x18\f \x03(\tR\x13unacknowledgedPeers\x12!\n" +
-	"\fstore_states\x18\r \x03(\fR\vstoreStates\x129\n" +
+	"\fstore_states\x18\r \x03(\fR\vstoreStates\x12:\n" +
+	"\vsaved_image\x18\x98\x01 \x01(\v2\x18.drainless.v1.SavedImageR\n" +
+	"savedImage\x129\n" +
 	"\vguest_state\x18\x0e \x01(\x0e2\x18.drainless.v1.GuestStateR\n" +
 	"guestState\x12,\n" +
 	"\x12guest_state_detail\x18\x0f \x01(\tR\x10guestStateDetail\x12*\n" +
@@ -3608,7 +3693,12 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1f\n" +
 	"\vis_incoming\x18\x03 \x01(\bR\n" +
 	"isIncoming\x12$\n" +
-	"\x0esaved_image_id\x18\x04 \x01(\x06R\fsavedImageId\"\x85\x01\n" +
+	"\x0esaved_image_id\x18\x04 \x01(\x06R\fsavedImageId\"=\n" +
+	"\n" +
+	"SavedImage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
+	"\vdisk_states\x18\x02 \x03(\fR\n" +
+	"diskStates\"\xd2\x01\n" +
 	"\fDomainAnswer\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +
@@ -3616,7 +3706,10 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"isAccepted\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x03 \x01(\bR\tisRefused\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"W\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1f\n" +
+	"\vis_inactive\x18\x05 \x01(\bR\n" +
+	"isInactive\x12*\n" +
+	"\x11saved_disk_states\x18\x06 \x03(\fR\x0fsavedDiskStates\"W\n" +
 	"\x0eConfigureDisks\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x120\n" +
 	"\x05disks\x18\x02 \x03(\v2\x1a.drainless.v1.DiskSettingsR\x05disks\"V\n" +
@@ -3658,7 +3751,7 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),             // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),        // 1: drainless.v1.HostMessage
@@ -3693,102 +3786,104 @@ var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(*WatchQemuSupport)(nil),   // 30: drainless.v1.WatchQemuSupport
 	(*LibvirtReport)(nil),      // 31: drainless.v1.LibvirtReport
 	(*DomainRequest)(nil),      // 32: drainless.v1.DomainRequest
-	(*DomainAnswer)(nil),       // 33: drainless.v1.DomainAnswer
-	(*ConfigureDisks)(nil),     // 34: drainless.v1.ConfigureDisks
-	(*DiskSettings)(nil),       // 35: drainless.v1.DiskSettings
-	(*AddDisk)(nil),            // 36: drainless.v1.AddDisk
-	(*RemoveDisk)(nil),         // 37: drainless.v1.RemoveDisk
-	nil,                        // 38: drainless.v1.HostHello.LabelsEntry
-	nil,                        // 39: drainless.v1.VmSettings.LabelsEntry
-	(*v1.AttemptResult)(nil),   // 40: drainless.v1.AttemptResult
-	(*v1.QemuSupport)(nil),     // 41: drainless.v1.QemuSupport
-	(*v1.NetworkStatus)(nil),   // 42: drainless.v1.NetworkStatus
-	(*Origin)(nil),             // 43: drainless.v1.Origin
-	(v1.HandoffPhase)(0),       // 44: drainless.v1.HandoffPhase
-	(*v1.PrecopyProgress)(nil), // 45: drainless.v1.PrecopyProgress
-	(v1.GuestState)(0),         // 46: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),      // 47: drainless.v1.DiskImpact
-	(*LogPosition)(nil),        // 48: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),          // 49: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil),  // 50: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),        // 51: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),     // 52: drainless.v1.GuestStatus
-	(*v1.DiskSpec)(nil),        // 53: drainless.v1.DiskSpec
+	(*SavedImage)(nil),         // 33: drainless.v1.SavedImage
+	(*DomainAnswer)(nil),       // 34: drainless.v1.DomainAnswer
+	(*ConfigureDisks)(nil),     // 35: drainless.v1.ConfigureDisks
+	(*DiskSettings)(nil),       // 36: drainless.v1.DiskSettings
+	(*AddDisk)(nil),            // 37: drainless.v1.AddDisk
+	(*RemoveDisk)(nil),         // 38: drainless.v1.RemoveDisk
+	nil,                        // 39: drainless.v1.HostHello.LabelsEntry
+	nil,                        // 40: drainless.v1.VmSettings.LabelsEntry
+	(*v1.AttemptResult)(nil),   // 41: drainless.v1.AttemptResult
+	(*v1.QemuSupport)(nil),     // 42: drainless.v1.QemuSupport
+	(*v1.NetworkStatus)(nil),   // 43: drainless.v1.NetworkStatus
+	(*Origin)(nil),             // 44: drainless.v1.Origin
+	(v1.HandoffPhase)(0),       // 45: drainless.v1.HandoffPhase
+	(*v1.PrecopyProgress)(nil), // 46: drainless.v1.PrecopyProgress
+	(v1.GuestState)(0),         // 47: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),      // 48: drainless.v1.DiskImpact
+	(*LogPosition)(nil),        // 49: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),          // 50: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil),  // 51: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),        // 52: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),     // 53: drainless.v1.GuestStatus
+	(*v1.DiskSpec)(nil),        // 54: drainless.v1.DiskSpec
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
 	8,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
 	9,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	40, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	41, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
 	29, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	41, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
+	42, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
 	5,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
 	3,  // 7: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
 	31, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
 	32, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
-	38, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	41, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
-	42, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	39, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	42, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
+	43, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
 	9,  // 13: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	40, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	43, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	41, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	44, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
 	4,  // 16: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
 	3,  // 17: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
 	31, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
-	42, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	43, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
 	7,  // 20: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
 	0,  // 21: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	44, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	45, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
-	46, // 24: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	47, // 25: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	18, // 26: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	20, // 27: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	21, // 28: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	22, // 29: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	23, // 30: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	24, // 31: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	25, // 32: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	26, // 33: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	27, // 34: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	28, // 35: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	12, // 36: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	13, // 37: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	34, // 38: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
-	36, // 39: drainless.v1.HostCommand.add_disk:type_name -> drainless.v1.AddDisk
-	37, // 40: drainless.v1.HostCommand.remove_disk:type_name -> drainless.v1.RemoveDisk
-	30, // 41: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
-	6,  // 42: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
-	3,  // 43: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	33, // 44: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
-	11, // 45: drainless.v1.HostCommand.cut_disks:type_name -> drainless.v1.CutDisks
-	16, // 46: drainless.v1.HostCommand.save_vm_settings:type_name -> drainless.v1.SaveVmSettings
-	48, // 47: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	49, // 48: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	42, // 49: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	49, // 50: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	17, // 51: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	15, // 52: drainless.v1.Assignment.settings:type_name -> drainless.v1.VmSettings
-	39, // 53: drainless.v1.VmSettings.labels:type_name -> drainless.v1.VmSettings.LabelsEntry
-	15, // 54: drainless.v1.SaveVmSettings.settings:type_name -> drainless.v1.VmSettings
-	19, // 55: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	14, // 56: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	14, // 57: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	50, // 58: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	51, // 59: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	52, // 60: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	14, // 61: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	35, // 62: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
-	53, // 63: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
-	53, // 64: drainless.v1.AddDisk.spec:type_name -> drainless.v1.DiskSpec
-	17, // 65: drainless.v1.AddDisk.assignment:type_name -> drainless.v1.DiskAssignment
-	1,  // 66: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 67: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	67, // [67:68] is the sub-list for method output_type
-	66, // [66:67] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	45, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	46, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
+	33, // 24: drainless.v1.CopyReport.saved_image:type_name -> drainless.v1.SavedImage
+	47, // 25: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	48, // 26: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	18, // 27: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	20, // 28: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	21, // 29: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	22, // 30: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	23, // 31: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	24, // 32: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	25, // 33: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	26, // 34: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	27, // 35: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	28, // 36: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	12, // 37: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	13, // 38: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	35, // 39: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
+	37, // 40: drainless.v1.HostCommand.add_disk:type_name -> drainless.v1.AddDisk
+	38, // 41: drainless.v1.HostCommand.remove_disk:type_name -> drainless.v1.RemoveDisk
+	30, // 42: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	6,  // 43: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
+	3,  // 44: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	34, // 45: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
+	11, // 46: drainless.v1.HostCommand.cut_disks:type_name -> drainless.v1.CutDisks
+	16, // 47: drainless.v1.HostCommand.save_vm_settings:type_name -> drainless.v1.SaveVmSettings
+	49, // 48: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	50, // 49: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	43, // 50: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	50, // 51: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	17, // 52: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	15, // 53: drainless.v1.Assignment.settings:type_name -> drainless.v1.VmSettings
+	40, // 54: drainless.v1.VmSettings.labels:type_name -> drainless.v1.VmSettings.LabelsEntry
+	15, // 55: drainless.v1.SaveVmSettings.settings:type_name -> drainless.v1.VmSettings
+	19, // 56: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	14, // 57: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	14, // 58: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	51, // 59: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	52, // 60: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	53, // 61: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	14, // 62: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	36, // 63: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
+	54, // 64: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
+	54, // 65: drainless.v1.AddDisk.spec:type_name -> drainless.v1.DiskSpec
+	17, // 66: drainless.v1.AddDisk.assignment:type_name -> drainless.v1.DiskAssignment
+	1,  // 67: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 68: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	68, // [68:69] is the sub-list for method output_type
+	67, // [67:68] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -3839,7 +3934,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,7 +27,7 @@ type Device struct {
 	hasRingInROM atomic.Bool
 	hasHandshake atomic.Bool
 	// These two are for the back end.
-	areStopsDrained atomic.Bool
+	connectionCheck atomic.Pointer[func() bool]
 	stopTime        atomic.Pointer[time.Time]
 
 	// restartMutex keeps a stop out of RestartWithRecovery. It precedes mutex.
@@ -36,6 +36,7 @@ type Device struct {
 	mutex sync.Mutex
 	log   *inflight.Log
 	meter meter
+	image savedImage
 	// generation changes with everything that invalidates a start in progress.
 	generation uint64
 	// bases has the next available index of each queue at its last stop.

@@ -128,6 +128,9 @@ func (d *Device) Start(config StartConfig) error {
 	if err != nil {
 		return err
 	}
+	if err := d.checkRestoredRings(r.queues, config.Queues); err != nil {
+		return err
+	}
 	plan, err := d.planStart(r.queues, config)
 	if err != nil {
 		return err

@@ -2,11 +2,15 @@ package blk
 
 import "time"
 
-// SetStopsDrained asks the back end to drain the device before it obeys a front end's stop.
-func (d *Device) SetStopsDrained(isDrained bool) { d.areStopsDrained.Store(isDrained) }
+// SetConnectionCheck has the back end start the device on no connection for which isInert has returned
+// true. isInert runs while the front end waits for its first reply, and may block.
+func (d *Device) SetConnectionCheck(isInert func() bool) { d.connectionCheck.Store(&isInert) }
 
-// AreStopsDrained returns the last value of SetStopsDrained.
-func (d *Device) AreStopsDrained() bool { return d.areStopsDrained.Load() }
+// IsConnectionInert calls the argument of SetConnectionCheck, if any.
+func (d *Device) IsConnectionInert() bool {
+	isInert := d.connectionCheck.Load()
+	return isInert != nil && (*isInert)()
+}
 
 // RecordStopTime records when a front end has asked to stop the running device.
 func (d *Device) RecordStopTime(stopTime time.Time) { d.stopTime.Store(&stopTime) }

@@ -49,6 +49,8 @@ type connection struct {
 	// hasExactBases is true from the first SET_INFLIGHT_FD on this host until the device starts.
 	// That front end has lost no back end, so its bases are those of the source, or 0 after a reset.
 	hasExactBases bool
+	// isInert ignores every start, without telling the front end.
+	isInert bool
 	// inflightRegion is what GET_INFLIGHT_FD returns, or noFD.
 	inflightRegion int
 }
@@ -68,6 +70,7 @@ func serveConnection(backend *Backend, socket *net.UnixConn) (err error) {
 	defer c.releaseResources()
 	reader := newMessageReader(socket)
 	defer reader.closeUnclaimedFDs()
+	isChecked := c.inherited != nil
 	if c.reader = reader; c.inherited != nil {
 		err := c.restoreState(c.inherited)
 		if c.finishInheritance(err); err != nil {
@@ -83,6 +86,9 @@ func serveConnection(backend *Backend, socket *net.UnixConn) (err error) {
 		}
 		if err != nil {
 			return err
+		}
+		if !isChecked {
+			isChecked, c.isInert = true, c.device.IsConnectionInert()
 		}
 		if err = c.answerRequest(&request); err != nil || !reader.hasMessage() {
 			if err = errors.Join(err, c.writer.flush()); err != nil {

@@ -2,19 +2,11 @@ package vhostuser
 
 import "time"
 
-// stopDevice obeys a front end. One that may save its guest loses the in-flight log, so its device drains first.
+// stopDevice obeys a front end.
 func (c *connection) stopDevice() {
-	if !c.isRunning {
-		return
+	if c.isRunning {
+		c.device.RecordStopTime(time.Now())
+		c.device.SuspendForFrontEnd()
+		c.suspendDevice()
 	}
-	c.device.RecordStopTime(time.Now())
-	if c.device.AreStopsDrained() {
-		drained := make(chan struct{})
-		c.device.Drain(func() { close(drained) })
-		select {
-		case <-drained:
-		case <-c.closing.Done():
-		}
-	}
-	c.suspendDevice()
 }

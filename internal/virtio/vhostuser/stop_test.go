@@ -1,30 +1,48 @@
 package vhostuser
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestDrainedStopLeavesNothingPending(t *testing.T) {
+func TestAStopRecordsItsTimeAndTheRingsAndWaitsForNoRequest(t *testing.T) {
 	vm, host, storage := newRunningVM(t)
-	host.device.SetStopsDrained(true)
+	host.device.EnableSaves()
+	vm.submitWrite(0, 0, 1)
+	waitForOperations(t, storage, 1)
+	vm.stopQueues()
+	require.Equal(t, 1, host.device.GetPendingCount())
+	require.False(t, host.device.GetStopTime().IsZero())
+	stoppedState := host.device.ExportSavedState()
+	host.device.EnableSaves()
+	require.False(t, slices.Equal(stoppedState, host.device.ExportSavedState()), "the state has the checksums of the stop")
+}
+
+func TestAnInertConnectionStartsNoDevice(t *testing.T) {
+	vm, host, storage := newRunningVM(t)
 	write := vm.submitWrite(0, 0, 1)
 	waitForOperations(t, storage, 1)
-	stopErrors := make(chan error)
-	go func() {
-		_, err := vm.frontend.Stop(getContext(t))
-		stopErrors <- err
-	}()
-	select {
-	case err := <-stopErrors:
-		require.FailNow(t, "the stop has not waited for the write", "its error is %v", err)
-	case <-time.After(20 * time.Millisecond):
-	}
+	host.restartAgent()
+	var isInert atomic.Bool
+	isInert.Store(true)
+	host.device.SetConnectionCheck(isInert.Load)
+	vm.connect(host)
+	isInert.Store(false)
+	vm.startQueues(vm.getUsedIndexes())
+	require.Equal(t, vm.getUsedIndexes(), vm.stopQueues())
+	require.Len(t, storage.GetSessions(), 1)
+	pause, err := host.backend.Pause(getContext(t))
+	require.NoError(t, err)
+	state, _ := pause.Export()
+	pause.Resume()
+	require.Nil(t, state, "another agent would not know that the connection is inert")
+
+	require.NoError(t, vm.frontend.Close())
+	vm.connect(host)
+	vm.startQueues(vm.getUsedIndexes())
 	storage.Release()
-	require.NoError(t, <-stopErrors)
 	vm.waitForRequests(write)
-	require.Zero(t, host.device.GetPendingCount())
-	require.False(t, host.device.GetStopTime().IsZero())
 }

@@ -3,6 +3,7 @@ package virtqueue
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 
 	"drainless/internal/virtio/guestmem"
 )
@@ -45,6 +46,15 @@ func (d *Device) Prefault() {
 	guestmem.Prefault(d.descriptors)
 	guestmem.Prefault(d.available.elements)
 	guestmem.Prefault(d.used.elements)
+}
+
+// GetChecksum covers the descriptor table, and the elements and indexes of both rings.
+func (d *Device) GetChecksum() uint32 {
+	checksum := uint32(d.GetAvailableIndex())<<16 | uint32(d.GetUsedIndex())
+	for _, part := range [...][]byte{d.descriptors, d.available.elements, d.used.elements} {
+		checksum = crc32.Update(checksum, crc32.IEEETable, part)
+	}
+	return checksum
 }
 
 // GetNextAvailableIndex returns the index of the first request that was not taken.

@@ -176,11 +176,12 @@ func (d *Driver) Adopt(_ context.Context, config vmm.Config) (vmm.Instance, erro
 		return nil, vmm.ErrNotRunning
 	}
 	i := d.newInstance(config, saved)
+	config.Disks.SetConnectionCheck(i.isConnectionInert)
 	if err := i.publishSockets(); err != nil {
 		i.cancel()
 		return nil, errors.Join(err, pidfd.Close())
 	}
-	d.update(func() { d.instances[config.Directory], i.pid = i, pid })
+	d.update(func() { d.instances[config.Directory], i.pid, i.mayBePaused = i, pid, true })
 	go i.watchProcess(pidfd)
 	if saved.IsIncoming && !saved.HasStarted {
 		go i.watchIncoming()
@@ -200,7 +201,7 @@ func (d *Driver) Destroy(directory string) error {
 	if destroyed != nil {
 		destroyed.waitForConfirmation()
 	}
-	if err := process.SignalRecorded(getPIDPath(directory), unix.SIGKILL); err != nil {
+	if err := errors.Join(process.SignalRecorded(getPIDPath(directory), unix.SIGKILL), killSocketHolder(directory)); err != nil {
 		return err
 	}
 	return removeSockets(directory)

@@ -36,9 +36,9 @@ type instance struct {
 	// start is the hook that was waiting at the Launch, or nil.
 	start *pendingStart
 	// pid is zero until libvirt has registered the process.
-	pid         int
-	isDestroyed bool
-	onTaps      func()
+	pid                          int
+	isDestroyed, isImageOutdated bool
+	onTaps                       func()
 	// endReason is libvirt's, and is empty until the hook "release".
 	endReason                   string
 	hasProcessExited, hasExited bool
@@ -48,6 +48,9 @@ type instance struct {
 	isMigrating, isHandedOver bool
 	// mayHaveJob is set once the attempt's migration has begun in libvirt.
 	mayHaveJob bool
+	// releaseCount counts the calls of releaseLease in progress, and mayBePaused wakes watchPauses.
+	releaseCount                    int
+	mayBePaused, hasInertConnection bool
 	// job is the migration that this agent has requested of libvirt, or nil.
 	job *migrationJob
 }
@@ -58,8 +61,9 @@ func (d *Driver) newInstance(config vmm.Config, saved savedState) *instance {
 		maintenanceRequests: make(chan struct{}, 1), exited: make(chan struct{}),
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
-	config.Disks.SetStopsDrained(true)
+	config.Disks.EnableSaves()
 	go i.runMaintenance()
+	go i.watchPauses()
 	return i
 }
 
@@ -122,12 +126,12 @@ func (i *instance) GetExitCause() (state apiv1.GuestState, cause error) {
 	saved, reason := &i.saved, i.endReason
 	cause = fmt.Errorf("libvirt has ended the domain with the reason %.100q", reason)
 	switch {
+	case i.isImageOutdated:
+		return state, errOutdatedImage
 	case reason == "":
 		return state, errors.New("libvirt has given no reason")
 	case saved.IsIncoming && !saved.HasStarted:
 		return state, cause
-	case saved.ImageID != 0 && (reason == "saved" || saved.IsRestored && !saved.Gate.HasGranted) && !i.config.Disks.HasPendingRequests():
-		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, errors.New(nodepb.FormatSavedImage(saved.ImageID))
 	case reason == "shutdown" || reason == "destroyed" || reason == "saved" || !saved.IsIncoming && !saved.Gate.HasGranted:
 		return apiv1.GuestState_GUEST_STATE_POWERED_OFF, cause
 	}

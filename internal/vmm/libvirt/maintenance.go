@@ -2,13 +2,11 @@ package libvirt
 
 import (
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
 
 	"drainless/internal/platform/clock"
-	"drainless/internal/vmm/libvirt/domainxml"
 )
 
 const maintenanceInterval = 250 * time.Millisecond
@@ -42,20 +40,6 @@ func (i *instance) repeatCall(call func(*golibvirt.Libvirt, golibvirt.Domain) er
 			return
 		}
 	}
-}
-
-// replaceImageID outdates every image of the guest's memory so far, such as that of a snapshot.
-func (i *instance) replaceImageID(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
-	imageID := max(1, rand.Uint64())
-	err := client.DomainSetMetadata(domain, int32(golibvirt.DomainMetadataElement), golibvirt.OptString{domainxml.FormatImageID(imageID)},
-		golibvirt.OptString{"drainless"}, golibvirt.OptString{domainxml.MetadataNamespace}, golibvirt.DomainAffectLive)
-	if err == nil {
-		i.driver.update(func() {
-			i.saved.ImageID = imageID
-			err = i.saveState()
-		})
-	}
-	return err
 }
 
 // resumeStrandedDomain resumes a source that libvirt has left paused, because it does not know

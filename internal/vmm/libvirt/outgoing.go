@@ -151,7 +151,6 @@ func (i *instance) sendStep(stream vmm.Stream, next step) (report loadReport, er
 // Migrate implements vmm.Migrator. The agents' pause begins when the destination's libvirt asks for its lease.
 func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, _ vmm.MigrationOptions) (err error) {
 	startTime := time.Now()
-	i.config.Disks.SetStopsDrained(false)
 	i.driver.update(func() { i.mayHaveJob = true })
 	stream.ReportRound()
 	stopWatching := i.watchThrottle(ctx, stream)
@@ -182,7 +181,6 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, _ vmm.Migrati
 // EndMigration implements vmm.Migrator. It aborts the job of a failed attempt, since the destination's
 // agent may be down, and waits for the end of its own, with which the next one would collide.
 func (i *instance) EndMigration(ctx context.Context) error {
-	i.config.Disks.SetStopsDrained(true)
 	var job *migrationJob
 	var isHandedOver, mayHaveJob bool
 	i.driver.update(func() {

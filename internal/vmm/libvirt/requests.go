@@ -32,6 +32,8 @@ func (d *Driver) handleRequest(ctx context.Context, request hostapi.Request) err
 		return d.registerProcess(request.UUID, request.PID)
 	case hostapi.Acquire:
 		return d.acquireLease(ctx, request.VMID, request.PID)
+	case hostapi.ReleaseLease:
+		return d.releaseLease(ctx, request.VMID, request.PID)
 	}
 	domain, err := domainxml.Parse(request.XML)
 	if err != nil {
@@ -60,6 +62,11 @@ func (d *Driver) findByUUID(id string) *instance {
 	})
 }
 
+// findByProcess needs the mutex.
+func (d *Driver) findByProcess(vmID uint64, pid int) *instance {
+	return d.findInstance(func(i *instance) bool { return i.config.Spec.Id == vmID && i.pid == pid && pid != 0 })
+}
+
 func (d *Driver) registerProcess(id string, pid int) (err error) {
 	d.update(func() {
 		i := d.findByUUID(id)
@@ -82,10 +89,10 @@ func (d *Driver) registerProcess(id string, pid int) (err error) {
 func (d *Driver) acquireLease(ctx context.Context, vmID uint64, pid int) error {
 	ctx, cancel := context.WithTimeout(ctx, leaseTimeout)
 	defer cancel()
+	var i *instance
 	var err error
 	if d.waitUntil(ctx, func() bool {
-		i := d.findInstance(func(i *instance) bool { return i.config.Spec.Id == vmID && i.pid == pid && pid != 0 })
-		if i == nil || ctx.Err() != nil { // A grant that libvirt never gets would leave in doubt whether the guest has run.
+		if i = d.findByProcess(vmID, pid); i == nil || ctx.Err() != nil { // A grant that libvirt never gets would leave in doubt whether the guest has run.
 			return false
 		}
 		hadRequest := i.saved.Gate.HasRequest()
@@ -96,6 +103,9 @@ func (d *Driver) acquireLease(ctx context.Context, vmID uint64, pid int) error {
 		return decision != gate.Wait
 	}) != nil {
 		return errNoRight
+	}
+	if err == nil && i.endPause() != nil {
+		d.update(func() { i.mayBePaused = true })
 	}
 	return err
 }
@@ -130,7 +140,7 @@ func (i *instance) requestLease() (gate.Decision, error) {
 // checkProcess needs the mutex. It keeps a guest that boots from taking the role of one that arrives, and the reverse.
 func (i *instance) checkProcess() error {
 	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", i.pid))
-	if loadsMemory := bytes.Contains(commandLine, []byte("\x00-incoming\x00")); err == nil && loadsMemory != (i.saved.IsIncoming || i.saved.IsRestored) {
+	if loadsMemory := bytes.Contains(commandLine, []byte("\x00-incoming\x00")); err == nil && loadsMemory != (i.saved.IsIncoming || i.saved.RestoredImageID != 0) {
 		return errors.New("drainless: QEMU was started for another operation than the hook announced, such as the revert to a snapshot; a start, migration or restore can be repeated")
 	}
 	return err

@@ -22,8 +22,8 @@ const (
 	refusalDelay = 2 * time.Second
 )
 
-// announcement is from the hook "migrate" or "restore", which precedes "prepare". If libvirt
-// fails between the two, it is taken for the next start, which checkProcess then refuses.
+// announcement is from the hook "migrate" or "restore", which precedes "prepare". If libvirt fails between the
+// two, or migrates only a definition, it is taken for the next start. checkProcess refuses a wrong guess.
 type announcement struct {
 	isIncoming bool
 	imageID    uint64
@@ -83,7 +83,7 @@ func (d *Driver) prepareDomain(ctx context.Context, domain *domainxml.Domain) er
 	}
 	i, err := d.waitForInstance(ctx, start)
 	if err == nil {
-		err = i.claimForDomain(domain, announced.imageID)
+		err = i.claimForDomain(domain, start)
 	}
 	d.update(func() {
 		delete(d.starts, domain.VMID)
@@ -118,6 +118,10 @@ func (d *Driver) waitForInstance(ctx context.Context, start *pendingStart) (foun
 		switch cancel(); {
 		case err == nil:
 			return found, nil
+		case answer.GetIsInactive() && request.IsIncoming && !answer.IsAccepted:
+			// No source exists, so this start follows `virsh migrate --offline`.
+			request = &nodepb.DomainRequest{RequestId: max(1, rand.Uint64()), VmId: request.VmId}
+			d.update(func() { start.request, start.answer = request, nil })
 		case answer.GetIsRefused() && (answer.IsAccepted || time.Since(startTime) >= refusalDelay):
 			return nil, errors.New(answer.Reason)
 		case ctx.Err() != nil && answer == nil:
@@ -128,14 +132,20 @@ func (d *Driver) waitForInstance(ctx context.Context, start *pendingStart) (foun
 	}
 }
 
-func (i *instance) claimForDomain(domain *domainxml.Domain, imageID uint64) error {
+func (i *instance) claimForDomain(domain *domainxml.Domain, start *pendingStart) error {
 	id, err := uuid.Parse(domain.UUID)
-	if err = cmp.Or(err, domain.CheckSpec(i.config.Spec)); err != nil {
+	imageID := start.request.SavedImageId
+	if err = cmp.Or(err, domain.CheckSpec(i.config.Spec)); err == nil && imageID != 0 {
+		var states [][]byte
+		i.driver.read(func() { states = start.answer.SavedDiskStates })
+		err = i.config.Disks.ImportSavedStates(states, i.rejectImage)
+	}
+	if err != nil {
 		return err
 	}
 	i.driver.update(func() {
 		i.saved.UUID, i.saved.Name, i.saved.ImageID, i.saved.SocketsByLink = id, domain.Name, imageID, map[string]string{}
-		i.saved.IsRestored = imageID != 0
+		i.saved.RestoredImageID = imageID
 		for index, disk := range i.config.Spec.Disks {
 			i.saved.SocketsByLink[domainxml.GetSocketPath(disk.Id)] = i.config.DiskSockets[index]
 		}

@@ -22,16 +22,18 @@ const stateFileName = "libvirt.json"
 // savedState is what the next agent needs of an instance.
 type savedState struct {
 	// UUID is zero until a domain has claimed the instance.
-	UUID                   uuid.UUID
-	Name                   string
-	IsIncoming, IsRestored bool
-	Gate                   gate.Gate
+	UUID       uuid.UUID
+	Name       string
+	IsIncoming bool
+	Gate       gate.Gate
 	// HasStarted is set once libvirt has finished the incoming migration.
 	HasStarted bool
 	// ImageID is in the domain's metadata, and is zero unless an image that libvirt saves now would have it.
-	ImageID       uint64
-	Taps          []domainxml.Tap
-	SocketsByLink map[string]string
+	ImageID uint64
+	// RestoredImageID is zero unless the guest's memory has come from an image.
+	RestoredImageID uint64
+	Taps            []domainxml.Tap
+	SocketsByLink   map[string]string
 }
 
 func getPIDPath(directory string) string { return filepath.Join(directory, "libvirt.pid") }

@@ -80,7 +80,7 @@ func decideStart(request *nodepb.DomainRequest, facts Facts) (action Action, rea
 	case isRestore && facts.MayLackGrants:
 		return Wait, "the controller does not know yet whether its disks have been used since it was saved"
 	case isRestore && (request.SavedImageId != vm.SavedImageId || vm.SavedGrantNumber != vm.LastGrantNumber):
-		return Refuse, fmt.Sprintf("the disks of VM %q have been used since this image was saved, or had pending requests then; remove the image and boot the domain", name)
+		return Refuse, fmt.Sprintf("the disks of VM %q have been used since this image was saved; remove the image and boot the domain", name)
 	}
 	return Begin, ""
 }

@@ -42,7 +42,9 @@ const (
 	Register Operation = "register"
 	// Acquire has a PID and a VMID. The guest's vCPUs start after its success.
 	Acquire Operation = "acquire"
-	Ping    Operation = "ping"
+	// ReleaseLease has the same, and follows a stop of the vCPUs. libvirt only logs its failure.
+	ReleaseLease Operation = "release-lease"
+	Ping         Operation = "ping"
 )
 
 // Request is one call.

@@ -1,5 +1,5 @@
 // Package leaseserver takes the role of virtlockd. libvirt requests a domain's leases before every
-// start of its vCPUs, and the server passes each request to the agent. It keeps no state, and a
+// start of its vCPUs and releases them after every stop, and the server passes each request to the agent. It keeps no state, and a
 // domain without a lease needs no agent.
 package leaseserver
 
@@ -106,19 +106,23 @@ func (s *Server) handleCall(ctx context.Context, procedure uint32, arguments *xd
 			return nil
 		}
 		return s.callAgent(ctx, hostapi.Request{Operation: hostapi.Register, UUID: uuid.UUID(registered.UUID).String(), PID: int(registered.PID)})
-	case procedureAcquire:
+	case procedureAcquire, procedureRelease:
 		var requested resource
 		if _, err := arguments.Decode(&requested); err != nil {
 			return err
 		}
-		return s.acquireLease(ctx, requested, int(registered.PID))
-	case procedureRelease, procedureIdentify:
+		operation := hostapi.Acquire
+		if procedure == procedureRelease {
+			operation = hostapi.ReleaseLease
+		}
+		return s.passLeaseCall(ctx, operation, requested, int(registered.PID))
+	case procedureIdentify:
 		return nil
 	}
 	return fmt.Errorf("the drainless lease server lacks procedure %d; 'drainless libvirt check' names the settings that it needs", procedure)
 }
 
-func (s *Server) acquireLease(ctx context.Context, requested resource, pid int) error {
+func (s *Server) passLeaseCall(ctx context.Context, operation hostapi.Operation, requested resource, pid int) error {
 	if requested.LockspacePath != domainxml.LockspacePath {
 		return fmt.Errorf("the drainless lease server does not lock %.200q; set auto_disk_leases = 0 in qemu-lockd.conf, and use no other lease", requested.Key)
 	}
@@ -126,7 +130,7 @@ func (s *Server) acquireLease(ctx context.Context, requested resource, pid int) 
 	if err != nil {
 		return err
 	}
-	return s.callAgent(ctx, hostapi.Request{Operation: hostapi.Acquire, PID: pid, VMID: vmID})
+	return s.callAgent(ctx, hostapi.Request{Operation: operation, PID: pid, VMID: vmID})
 }
 
 func (s *Server) callAgent(ctx context.Context, request hostapi.Request) error {

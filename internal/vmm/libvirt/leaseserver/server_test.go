@@ -62,6 +62,16 @@ func TestAgentDecidesALease(t *testing.T) {
 	require.NotEmpty(t, callServer(t, conn, procedureAcquire))
 }
 
+func TestAReleaseReachesTheAgent(t *testing.T) {
+	requests := make(chan hostapi.Request, 1)
+	conn := connectToServer(t, func(_ context.Context, request hostapi.Request) error {
+		requests <- request
+		return nil
+	})
+	require.Empty(t, callServer(t, conn, procedureRelease, resource{domainxml.LockspacePath, "1"}))
+	require.Equal(t, hostapi.Request{Operation: hostapi.ReleaseLease, PID: 7, VMID: 1}, <-requests)
+}
+
 func TestOtherDomainNeedsNoAgent(t *testing.T) {
 	require.Empty(t, callServer(t, connectToServer(t, nil), procedureRestrict))
 }

@@ -1,0 +1,109 @@
+package blk_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/virtio/blk"
+	"drainless/internal/virtio/blk/blktest"
+)
+
+// saveKinds return the saved state of the device.
+var saveKinds = map[string]func(*fixture) []byte{
+	"after a stop": func(f *fixture) []byte {
+		f.device.EnableSaves()
+		f.device.SuspendForFrontEnd()
+		return f.device.ExportSavedState()
+	},
+	"after a crash of the agent": func(f *fixture) []byte {
+		f.createDevice()
+		return f.device.ExportSavedState()
+	},
+}
+
+// restoreGuest starts a new device with state, and counts its calls of onOutdated.
+func (f *fixture) restoreGuest(state []byte) (outdatedCount int, err error) {
+	f.createDeviceWithEmptyLog()
+	f.device.EnableSaves()
+	require.NoError(f.t, f.device.ImportSavedState(state, func() { outdatedCount++ }))
+	err = f.device.Start(f.getStartConfig())
+	return outdatedCount, err
+}
+
+func (f *fixture) requireOutdated(state []byte) {
+	f.t.Helper()
+	memory, sessionCount := slices.Clone(f.guest.Bytes), len(f.storage.GetSessions())
+	outdatedCount, err := f.restoreGuest(state)
+	require.ErrorIs(f.t, err, blk.ErrOutdatedImage)
+	require.Equal(f.t, 1, outdatedCount)
+	require.ErrorIs(f.t, f.device.Start(f.getStartConfig()), blk.ErrOutdatedImage)
+	require.Equal(f.t, memory, f.guest.Bytes)
+	require.Len(f.t, f.storage.GetSessions(), sessionCount)
+}
+
+func TestARestoreReplaysTheRequestsThatWerePendingAtTheSave(t *testing.T) {
+	for name, save := range saveKinds {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			earlier, later := f.submitWrite(0, 0, blockBytes, 1), f.submitWrite(0, blockBytes, blockBytes, 2)
+			f.storage.Complete(f.getOperations()[1])
+			f.requireCompleted(later)
+			outdatedCount, err := f.restoreGuest(save(f))
+			require.NoError(t, err)
+			require.Zero(t, outdatedCount)
+			require.Len(t, f.getOperations(), 1)
+			f.storage.Complete(f.getOperations()...)
+			f.requireCompleted(earlier)
+			require.Equal(t, fillBytes(blockBytes, 1), f.storage.ReadBytes(0, blockBytes))
+			f.device.Suspend()
+			f.startDevice()
+		})
+	}
+}
+
+func TestARestoreRefusesOlderMemory(t *testing.T) {
+	for name, save := range saveKinds {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.runRequest(blktest.NewRead(1, 0, blockBytes))
+			olderMemory := slices.Clone(f.guest.Bytes)
+			f.runRequest(blktest.NewWrite(1, 0, fillBytes(blockBytes, 1)))
+			state := save(f)
+			copy(f.guest.Bytes, olderMemory)
+			f.requireOutdated(state)
+		})
+	}
+}
+
+func TestARestoreRefusesAnotherBootWithTheSameRingPositions(t *testing.T) {
+	older, latest := newFixture(t), newFixture(t)
+	older.runRequest(blktest.NewRead(0, 0, blockBytes))
+	latest.runRequest(blktest.NewWrite(0, 0, fillBytes(2*blockBytes, 1)))
+	older.requireOutdated(saveKinds["after a stop"](latest))
+}
+
+func TestARestoreRefusesUsedRingsForAGuestWithoutADriver(t *testing.T) {
+	older := newFixture(t)
+	older.runRequest(blktest.NewRead(0, 0, blockBytes))
+	older.requireOutdated(newStoppedFixture(t, getDefaultGuestConfig()).device.ExportSavedState())
+}
+
+func TestARestoreAcceptsADriverThatStartsAfterwards(t *testing.T) {
+	f := newFixture(t)
+	f.runRequest(blktest.NewRead(0, 0, blockBytes))
+	state := saveKinds["after a stop"](f)
+	f.bootGuest(getDefaultGuestConfig())
+	_, err := f.restoreGuest(state)
+	require.NoError(t, err)
+	f.runRequest(blktest.NewRead(0, 0, blockBytes))
+}
+
+func TestATruncatedSavedStateIsRefused(t *testing.T) {
+	f := newFixture(t)
+	state := saveKinds["after a stop"](f)
+	for length := range state {
+		require.Error(t, f.device.ImportSavedState(state[:length], func() {}), length)
+	}
+}
