@@ -12,8 +12,14 @@ func newVMAttachCommand() *cobra.Command {
 	request := &apiv1.AttachDiskRequest{}
 	command.Flags().Uint32Var(&request.QueueCount, "queues", 0, "queues of the disk (default: as the VM's first disk)")
 	command.Flags().Uint32Var(&request.QueueDepth, "queue-depth", 0, "requests per queue (default: as the VM's first disk)")
+	overwrite := command.Flags().Bool("overwrite", false, "attach the disk to a stand-in VM, whose test workload overwrites it")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		request.Name, request.DiskName = arguments[0], arguments[1]
+		if vm, err := client.GetVm(command.Context(), &apiv1.GetVmRequest{Name: request.Name}); err != nil {
+			return err
+		} else if vm.Spec.GetStandin() != nil && !*overwrite {
+			return FormatUsageError("VM %q is a stand-in, whose test workload would destroy the data of disk %q; pass --overwrite to allow that", request.Name, request.DiskName)
+		}
 		vm, err := client.AttachDisk(command.Context(), request)
 		if err != nil {
 			return err
