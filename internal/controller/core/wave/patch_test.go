@@ -414,3 +414,16 @@ func TestWaveUnderRandomFaults(t *testing.T) {
 		require.EqualValues(t, 15, c.Term.Core.GetClusterStatus().RunningVmCount, "seed %d", seed)
 	}
 }
+
+func TestHostThatNeedsNoPatchIsNoBlocker(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 3, 3)
+	c.CreateVMs(1, "host-1")
+	c.StartWave(coretest.NewQuickPolicy(1), "host-0", "host-1", "host-2")
+	c.WaitUntil("the wave has finished", func() bool {
+		wave, _, _ := coretest.Read(c, (*core.Core).GetWave, &apiv1.GetWaveRequest{}).Poll()
+		for _, blocker := range wave.Drain.Blockers {
+			require.NotContains(t, blocker.Reason, "is patched")
+		}
+		return wave.State == coretest.WaveFinished
+	})
+}
