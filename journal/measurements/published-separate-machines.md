@@ -12,7 +12,7 @@ can differ in speed by a factor of two.
 ## Storm with full queues
 
 `scenarios/machines/storm-full.yaml` pauses 2,010 guests at one barrier, each with 1,024 requests in flight and a thin disk of 1 TiB.
-A store node is down and the lead controller is killed. Unlike the other sections, this one is of commit `cc647390`. It ran twice on
+A store node is down and the leader is killed. Unlike the other sections, this one is of commit `cc647390`. It ran twice on
 150 machines: 134 of 4 cores with one source and one destination each, 12 store nodes of 8 cores, 3 controllers and the benchmark.
 
 **Both runs miss the target of a pause p99 under 100 ms, and are invalid.** Both emptied all 134 sources, with no violation and no I/O error.
@@ -31,7 +31,7 @@ of 34 s. The attempts that involved none of them had a p99 of 70 ms; that select
 ## Storm with a mixed load
 
 `scenarios/machines/storm.yaml` pauses 2,010 guests at one barrier. A store node is killed as the wave
-starts, and the lead controller 2 s later, with the handoffs open. Both stay down to the end. It ran
+starts, and the leader 2 s later, with the handoffs open. Both stay down to the end. It ran
 six times on 150 machines: 134 of 4 cores with one source and one destination host each, 12 store
 nodes and 3 controllers of 4 cores, and 8 cores for the benchmark. Each run had 2,010 handoffs open at once and
 emptied all 134 sources, with no violation and no I/O error.
@@ -101,7 +101,7 @@ The three longest pauses, both rollbacks among them, were in one drain, during w
 ## Unattended waves
 
 `patch-wave.yaml` ran once, with 200 guests on 20 hosts, 3 controllers and 5 store nodes, each node on a machine of 2
-cores. The benchmark kills each safe host's processes, and the lead controller once. The run was valid.
+cores. The benchmark kills each safe host's processes, and the leader once. The run was valid.
 
 | Hosts emptied | Handoffs | Guests lost | Requests checked | Violations, I/O errors | Pause p50 / p99 / max (ms) |
 |---|---|---|---|---|---|

@@ -1,4 +1,4 @@
-# storm-full.yaml with thin disks of 1 TiB, a store node down throughout, and the lead controller
+# storm-full.yaml with thin disks of 1 TiB, a store node down throughout, and the leader
 # killed while the handoffs are open.
 seed: 5
 cluster: {hosts: 268, store_nodes: 12, controllers: 3}

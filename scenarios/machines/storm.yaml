@@ -1,4 +1,4 @@
-# storm-mixed.yaml with a store node down throughout, and the lead controller killed while the
+# storm-mixed.yaml with a store node down throughout, and the leader killed while the
 # handoffs are open.
 seed: 6
 cluster: {hosts: 268, store_nodes: 12, controllers: 3}

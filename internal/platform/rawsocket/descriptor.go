@@ -9,27 +9,17 @@ import (
 
 // Read is read(2) on a non-blocking descriptor.
 func Read(descriptor int, data []byte) (int, error) {
-	return transferBytes(unix.SYS_READ, descriptor, data, 0)
+	return transferBytes(unix.SYS_READ, descriptor, data)
 }
 
 // Write is write(2) on a non-blocking descriptor.
 func Write(descriptor int, data []byte) (int, error) {
-	return transferBytes(unix.SYS_WRITE, descriptor, data, 0)
+	return transferBytes(unix.SYS_WRITE, descriptor, data)
 }
 
-// ReadAt is pread(2) on a file whose reads wait for no device.
-func ReadAt(descriptor int, data []byte, offset int64) (int, error) {
-	return transferBytes(unix.SYS_PREAD64, descriptor, data, offset)
-}
-
-// WriteAt is pwrite(2) on a file whose writes wait for no device.
-func WriteAt(descriptor int, data []byte, offset int64) (int, error) {
-	return transferBytes(unix.SYS_PWRITE64, descriptor, data, offset)
-}
-
-func transferBytes(number uintptr, descriptor int, data []byte, offset int64) (int, error) {
+func transferBytes(number uintptr, descriptor int, data []byte) (int, error) {
 	for {
-		count, _, errno := syscall.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), uintptr(offset), 0, 0)
+		count, _, errno := syscall.RawSyscall(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
 		switch errno {
 		case 0:
 			return int(count), nil

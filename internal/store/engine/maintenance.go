@@ -20,11 +20,11 @@ const (
 	// of the live data. From maxSpacePercent on, writers wait for it.
 	targetSpacePercent = 165
 	maxSpacePercent    = 180
-	// All files exceed roomyCapacityPercent of the capacity only up to tightSpacePercent of the live
+	// All files exceed softCapacityPercent of the capacity only up to tightSpacePercent of the live
 	// data. The reserve of a small node may add to that, since the files in use get minSpacePercent.
-	roomyCapacityPercent = 82
-	tightSpacePercent    = 137
-	minSpacePercent      = 120
+	softCapacityPercent = 82
+	tightSpacePercent   = 137
+	minSpacePercent     = 120
 	// While there are too many files, one is removed for each repaymentFileCount that compaction
 	// frees. Busy writers would otherwise take them all, and keep whatever a scan let them add.
 	repaymentFileCount = 8
@@ -127,7 +127,7 @@ func (e *Engine) isCompactionBehind() bool {
 // those above which writers wait for it.
 func (e *Engine) getFileCountLimits() (target, limit int) {
 	capacity := e.space.capacityFileCount
-	total := min(max(capacity*roomyCapacityPercent/100, e.getLiveFileCount(tightSpacePercent)), capacity-capacity/scanHeadroomDivisor)
+	total := min(max(capacity*softCapacityPercent/100, e.getLiveFileCount(tightSpacePercent)), capacity-capacity/scanHeadroomDivisor)
 	limit = max(total-e.getFreeFileTarget()-1, min(e.getLiveFileCount(minSpacePercent)+4, total))
 	target = limit - max(2, (limit-e.getLiveFileCount(100))/8)
 	return min(target, e.getLiveFileCount(targetSpacePercent)+2), min(limit, e.getLiveFileCount(maxSpacePercent)+4)

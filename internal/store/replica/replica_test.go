@@ -176,10 +176,10 @@ func TestEachRequestOfABatchGetsItsOwnStatus(t *testing.T) {
 
 func TestOnlyMembersMayRepairAndOnlyHostsMayRead(t *testing.T) {
 	n := newTestNode(t)
-	member, stranger := n.Accept(RoleStore, "peer", func() {}), n.Accept(RoleStore, "host", func() {})
+	member, nonMember := n.Accept(RoleStore, "peer", func() {}), n.Accept(RoleStore, "host", func() {})
 	require.Equal(t, wire.StatusOK, exchangeRequest(t, member, newTestRequest(wire.KindPullSettled)).Status)
-	require.Equal(t, wire.StatusDenied, exchangeRequest(t, stranger, newTestRequest(wire.KindPullSettled)).Status)
-	require.Equal(t, wire.StatusDenied, exchangeRequest(t, stranger, newTestRequest(wire.KindRead)).Status)
+	require.Equal(t, wire.StatusDenied, exchangeRequest(t, nonMember, newTestRequest(wire.KindPullSettled)).Status)
+	require.Equal(t, wire.StatusDenied, exchangeRequest(t, nonMember, newTestRequest(wire.KindRead)).Status)
 }
 
 func TestControlRepliesGoAheadOfDataAndReadsAheadOfHeldWrites(t *testing.T) {

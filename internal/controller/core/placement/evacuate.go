@@ -25,7 +25,7 @@ const (
 // reservation or open move. If it finds no room for all, it returns an *Error and changes nothing.
 // The sources are cordoned and in one pool. It always succeeds if one host can take all of the VMs.
 func (f *Fleet) ReserveEvacuation(strategy Strategy, sources ...*Host) error {
-	vms, totalBytes := f.listEvacuees(sources)
+	vms, totalBytes := f.listVMsToEvacuate(sources)
 	if len(vms) == 0 {
 		return nil
 	}
@@ -47,8 +47,8 @@ func (f *Fleet) ReserveEvacuation(strategy Strategy, sources ...*Host) error {
 	return err
 }
 
-// listEvacuees returns the VMs that ReserveEvacuation places, in its order, and their memory.
-func (f *Fleet) listEvacuees(sources []*Host) (vms []*VM, totalBytes uint64) {
+// listVMsToEvacuate returns the VMs that ReserveEvacuation places, in its order, and their memory.
+func (f *Fleet) listVMsToEvacuate(sources []*Host) (vms []*VM, totalBytes uint64) {
 	for _, source := range sources {
 		for _, v := range source.boundVMs {
 			if v.reservation == nil && len(v.boundHosts) == 1 && !f.getRestrictions(v).IsPinned {
@@ -62,7 +62,7 @@ func (f *Fleet) listEvacuees(sources []*Host) (vms []*VM, totalBytes uint64) {
 
 // ListUnplacedVMs returns an error for each VM on source that no host can take, even by itself.
 func (f *Fleet) ListUnplacedVMs(source *Host) (unplaced []*Error) {
-	vms, _ := f.listEvacuees([]*Host{source})
+	vms, _ := f.listVMsToEvacuate([]*Host{source})
 	for _, v := range vms {
 		_, err := f.chooseUnreserved(v, f.getRestrictions(v))
 		if cause, isUnplaced := errors.AsType[*Error](err); isUnplaced {
