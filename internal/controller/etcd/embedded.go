@@ -111,8 +111,9 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 		return nil, err
 	}
 	etcdConfig := newEtcdConfig(config, peerAddresses)
+	var admittedID uint64
 	if len(peerAddresses) > 1 {
-		if err = prepareToJoin(ctx, config, peerAddresses, etcdConfig); err != nil {
+		if admittedID, err = prepareToJoin(ctx, config, peerAddresses, etcdConfig); err != nil {
 			return nil, err
 		}
 	}
@@ -125,7 +126,11 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
 	}
 	member := &Member{Client: v3client.New(etcd.Server), etcd: etcd, config: config, peerAddresses: peerAddresses}
-	if len(peerAddresses) == 1 && len(member.ListNames()) > 1 {
+	// A stale peer may have begun to answer since waitForStalePeers.
+	hasReplacedID := admittedID != 0 && uint64(etcd.Server.MemberID()) != admittedID
+	if hasReplacedID {
+		config.Logger.Warn("a stale peer has given this member its replaced id; joining again")
+	} else if len(peerAddresses) == 1 && len(member.ListNames()) > 1 {
 		err = fmt.Errorf("--etcd-cluster lists no other controller, and the data directory has the members %s; list them, or restore a backup into an empty directory", member.describeMembers())
 	} else if err = member.waitUntilReady(ctx, quorumWait); err == nil {
 		return member, nil
@@ -133,7 +138,7 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 	member.Client.Close()
 	etcd.Server.HardStop()
 	etcd.Close()
-	if ctx.Err() == nil && errors.Is(err, errStopped) && isMemberReplaced(ctx, config, peerAddresses, uint64(etcd.Server.MemberID())) {
+	if hasReplacedID || ctx.Err() == nil && errors.Is(err, errStopped) && isMemberReplaced(ctx, config, peerAddresses, uint64(etcd.Server.MemberID())) {
 		if err := markRolledBack(config); err != nil {
 			return nil, err
 		}

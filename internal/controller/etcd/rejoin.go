@@ -73,45 +73,76 @@ func isMemberReplaced(ctx context.Context, config MemberConfig, peerAddresses ma
 }
 
 // prepareToJoin returns once etcd may start, and sets the cluster with which it must.
-func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[string]string, etcdConfig *embed.Config) error {
+// admittedID is zero unless the peers have given this member a new identity.
+func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[string]string, etcdConfig *embed.Config) (admittedID uint64, err error) {
 	directory := getEtcdDirectory(config)
 	markerPath := filepath.Join(directory, rolledBackFile)
 	if _, err := os.Stat(markerPath); err == nil {
 		config.Logger.Warn("the etcd member was rolled back; discarding it and joining again", "directory", directory)
 		if err := errors.Join(os.RemoveAll(datadir.ToMemberDir(directory)), os.Remove(markerPath)); err != nil {
-			return err
+			return 0, err
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return 0, err
 	}
 	isEmpty, logEnd := !wal.Exist(datadir.ToWALDir(directory)), readLogEnd(config)
 	wait := newStartWait(config)
 	defer wait.close()
 	releasePeerAddress, err := holdPeerAddress(ctx, config, peerAddresses[config.Credentials.Identity().Name], isEmpty, logEnd, wait)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer releasePeerAddress()
 	if !isEmpty {
 		if etcdConfig.ClusterState = embed.ClusterStateFlagExisting; config.AcceptsOldRecords {
-			return nil
+			return 0, nil
 		}
-		return waitUntilVoteIsSafe(ctx, config, peerAddresses, logEnd, wait)
+		return 0, waitUntilVoteIsSafe(ctx, config, peerAddresses, logEnd, wait)
 	}
 
 	for ctx.Err() == nil {
 		members, err := negotiateMembership(ctx, config, peerAddresses)
 		if len(members) > 0 {
 			etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, formatInitialCluster(members, etcdConfig)
+			admittedID = findMemberID(members, etcdConfig.AdvertisePeerUrls[0].String())
+			return admittedID, waitForStalePeers(ctx, config, peerAddresses, admittedID, wait)
 		}
 		if err == nil {
-			return nil
+			return 0, nil
 		}
 		if err := wait.reportCause(fmt.Errorf("the data directory is empty; waiting for the other members of --etcd-cluster, "+
 			"which may have the records; start them, or restore a backup on every controller: %w", err)); err != nil {
-			return err
+			return 0, err
 		}
 		_ = clock.Sleep(ctx, retryDelay)
+	}
+	return 0, ctx.Err()
+}
+
+// findMemberID returns the id of the member at peerURL, or zero.
+func findMemberID(members []peerMember, peerURL string) uint64 {
+	if index := slices.IndexFunc(members, func(member peerMember) bool { return slices.Contains(member.PeerURLs, peerURL) }); index >= 0 {
+		return members[index].ID
+	}
+	return 0
+}
+
+// waitForStalePeers returns once no peer that answers lists another id than admittedID at this member's address.
+// etcd takes this member's id from the first peer that answers, and a replaced id could never join.
+func waitForStalePeers(ctx context.Context, config MemberConfig, peerAddresses map[string]string, admittedID uint64, wait *startWait) error {
+	ownURL := formatURL(peerAddresses[config.Credentials.Identity().Name])
+	for isStale := true; isStale && ctx.Err() == nil; {
+		isStale = false
+		for name, address := range listPeers(config, peerAddresses) {
+			members, _ := fetchMembers(ctx, config.Credentials, name, address)
+			if listedID := findMemberID(members, ownURL); listedID != 0 && listedID != admittedID {
+				if err := wait.reportCause(fmt.Errorf("%s still lists the replaced member of this controller; connect it to the other controllers, or stop it", name)); err != nil {
+					return err
+				}
+				isStale = true
+				_ = clock.Sleep(ctx, retryDelay)
+			}
+		}
 	}
 	return ctx.Err()
 }
