@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
 	"drainless/internal/handoff"
+	"drainless/internal/rpc/nodepb"
 )
 
 func TestStartThatMayNotRunIsCancelledWithItsReason(t *testing.T) {
@@ -155,4 +157,40 @@ func TestAdoptionOfAFutureTermIsWritten(t *testing.T) {
 	c.RestartController(0)
 	c.Sleep(time.Second)
 	require.Contains(t, c.Term.WrittenValues, (&record.Host{Name: "host-0"}).GetKey())
+}
+
+func TestAttemptStoresOnlyAPrefixOfALongReason(t *testing.T) {
+	const reasonBytes = 100_000
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.Hosts[0].EditResult = func(result *apiv1.AttemptResult) { result.Reason = strings.Repeat("x", reasonBytes) }
+	c.MigrateVM("vm", "host-1")
+	require.Less(t, len(c.GetLastMigration().Result.Reason), reasonBytes/10)
+}
+
+func TestSavedImageStaysCurrentThroughASnapshot(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	created := c.CreateVM("vm", "host-0")
+	c.Sleep(time.Second)
+	coretest.RestartWithEditedRecords(c, func(vm *record.Vm) { vm.Spec.Vmm = &apiv1.VmSpec_Libvirt{Libvirt: &apiv1.LibvirtSpec{}} })
+	c.WaitUntil("the warmup has ended", c.IsWarm)
+	c.Hosts[0].ExitGuest(created.Spec.Id)
+	c.Term.Apply(func(leader *core.Core) {
+		leader.HandleHostMessage("host-0", &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: &nodepb.CopyReport{
+			VmId: created.Spec.Id, GrantNumber: created.GrantNumber, HasEndedHere: true, GuestState: apiv1.GuestState_GUEST_STATE_POWERED_OFF,
+			SavedImage: &nodepb.SavedImage{Id: 9},
+		}}})
+	})
+	c.Sleep(time.Second)
+	stored := findOnlyVMRecord(c)
+	require.Equal(t, []uint64{9, uint64(created.GrantNumber)}, []uint64{stored.SavedImageId, uint64(stored.SavedGrantNumber)})
+
+	c.Term.Apply(func(leader *core.Core) {
+		_, err := leader.Snapshots.CreateSnapshot(&apiv1.CreateSnapshotRequest{Name: "daily", VmName: "vm"})
+		require.NoError(t, err)
+	})
+	c.Sleep(time.Second)
+	stored = findOnlyVMRecord(c)
+	require.Greater(t, stored.LastGrantNumber, created.GrantNumber)
+	require.Equal(t, stored.LastGrantNumber, stored.SavedGrantNumber)
 }

@@ -33,6 +33,8 @@ type Host struct {
 	LacksStandin bool
 	// AddedMetrics, if set, are merged into those of each attempt from the host.
 	AddedMetrics *apiv1.AttemptMetrics
+	// EditResult, if set, changes the result of each attempt from the host.
+	EditResult func(*apiv1.AttemptResult)
 	// HandoffPort is that of the address in its next Hello. Messages go by name.
 	HandoffPort int
 	// IsIsolated drops every message to and from other hosts.

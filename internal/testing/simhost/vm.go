@@ -120,6 +120,9 @@ func (v *hostVM) ReportResult(result *apiv1.AttemptResult) {
 	if v.host.AddedMetrics != nil {
 		proto.Merge(result.Metrics, v.host.AddedMetrics)
 	}
+	if v.host.EditResult != nil {
+		v.host.EditResult(result)
+	}
 	v.host.send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Result{Result: result}})
 }
 

@@ -22,6 +22,8 @@ func TestRemovalRevokesTheNewestCertificateDespiteAClockThatIsAhead(t *testing.T
 	c.Sleep(coretest.ReconnectDelay)
 	c.ConfirmDown(c.Hosts[0])
 	c.RemoveHost("host-0")
+	c.RestartController(0)
+	c.Sleep(coretest.ReconnectDelay)
 	for _, certificate := range []pki.CertificateID{newest, older} {
 		require.Error(t, c.Term.Core.Machines.GetRevocations().CheckCertificate(pki.Identity{Role: pki.RoleHost, Name: "host-0"}, certificate))
 	}

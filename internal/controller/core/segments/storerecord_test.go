@@ -75,3 +75,10 @@ func TestRecoveryAwaitsNoStoreThatItHasGivenUp(t *testing.T) {
 	coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0", ConfirmationCode: plan.ConfirmationCode})
 	c.WaitForRedundancy()
 }
+
+func TestExactPositionsAreStoredWithTheVersionsOfTheirConfigurations(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 0, 3)
+	c.CreateDisks(1)
+	coretest.MustCall(c, coretest.AsQuery((*core.Core).ReleaseDisk), coretest.NewImportCompletion(c.GrantDisk("disk-0")))
+	require.Equal(t, []uint32{c.GetSegment("disk-0").Version}, coretest.ListRecords[*record.Disk](c)[0].ExactVersions)
+}

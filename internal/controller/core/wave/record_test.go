@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
 )
@@ -39,14 +40,20 @@ func TestMemberRecordHasTheNetworksFromBeforeThePatch(t *testing.T) {
 	require.EqualValues(t, 9000, networks[0].Mtu)
 }
 
-func TestArrivalsBeforeAPatchDoNotCountAfterIt(t *testing.T) {
+func TestArrivalsAndSuspicionsFromBeforeAPatchDoNotCountAfterIt(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 2, 3)
 	c.StartWave(coretest.NewHookPolicy(1), "host-0")
 	c.WaitForPhase(coretest.HostSafe)
 	c.Sleep(time.Second)
 	coretest.RestartWithEditedRecords(c, func(member *record.WaveHost) { member.HasReceivedVm, member.FailedArrivalCount = true, 2 })
+	coretest.RestartWithEditedRecords(c, func(host *record.Host) {
+		if host.Maintenance != nil {
+			host.Maintenance.SuspectReason = "an earlier patch has lost a VM"
+		}
+	})
 	c.RebootClaimedHosts(time.Second, nil)
 	member := getFirstMemberRecord(c)
+	require.Empty(t, coretest.ListRecords[*record.Host](c)[0].Maintenance.SuspectReason)
 	require.Equal(t, coretest.HostDone, member.Host.Phase)
 	require.False(t, member.HasReceivedVm)
 	require.Zero(t, member.FailedArrivalCount)
@@ -100,9 +107,15 @@ func TestRolloutPassesOnItsProofsUntilItHarmsAVM(t *testing.T) {
 	c.RebootClaimedHosts(time.Second, nil)
 	require.Positive(t, startWave("host-3"))
 	c.WaitForPhase(coretest.HostSafe)
-	c.Hosts[1].Reboot(0)
+	getMaintenance := func() *record.HostMaintenance { return coretest.ListRecords[*record.Host](c)[0].Maintenance }
+	require.True(t, getMaintenance().IsProven)
+	c.Hosts[0].Reboot(0)
 	c.Sleep(time.Second)
 	c.WaitForWave(coretest.WaveHalted)
+	require.False(t, getMaintenance().IsProven)
+	require.NotEmpty(t, getMaintenance().SuspectReason)
+	c.UncordonHosts("host-0")
+	require.Empty(t, getMaintenance().SuspectReason)
 	c.ControlWave(coretest.WaveAbort)
 	require.Zero(t, startWave("host-4"))
 }
@@ -122,4 +135,80 @@ func TestLateProofWidensTheCurrentStage(t *testing.T) {
 	})
 	require.Equal(t, coretest.WaveFinished, c.RebootClaimedHosts(3*time.Second, nil).State)
 	require.Len(t, secondStageSizes, 2)
+}
+
+func TestWaveListsABoundedNumberOfLossesWithItsOwnFirst(t *testing.T) {
+	const untouchedCount, listedCount = 101, 100
+	c := coretest.NewCluster(t, 1, 3, 3)
+	for _, h := range c.Hosts {
+		h.MemoryBytes = 2 * untouchedCount * coretest.VMMemoryBytes
+	}
+	c.ReconnectHosts()
+	c.CreateVM("moved", "host-0")
+	c.CreateVMs(untouchedCount, "host-1")
+	c.StartWave(coretest.NewHookPolicy(1), "host-0", "host-1")
+	require.Equal(t, "host-0", c.WaitForPhase(coretest.HostSafe).Name)
+	for _, h := range c.Hosts[1:] {
+		h.Reboot(0)
+		c.Sleep(time.Second)
+	}
+	wave := c.GetWave()
+	require.EqualValues(t, untouchedCount, wave.UntouchedLostVmCount)
+	require.Len(t, wave.LostVms, listedCount)
+	require.Equal(t, "moved", wave.LostVms[0].Name)
+}
+
+// startFailingWave drains host-0, whose attempts all fail with a result that editResult has changed.
+func startFailingWave(t *testing.T, editResult func(*apiv1.AttemptResult)) (c *coretest.Cluster, getFailures func() *record.MoveFailures) {
+	c = coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.Hosts[0].EditResult, c.Hosts[1].FailsLaunches = editResult, true
+	policy := coretest.NewHookPolicy(1)
+	policy.MaxAttemptCount, policy.StallTimeoutNs = 100, int64(20*time.Second)
+	c.StartWave(policy, "host-0")
+	listFailures := func() []*record.MoveFailures {
+		return coretest.ListRecords[*record.Host](c)[0].Maintenance.GetMoveFailures()
+	}
+	c.WaitUntil("an attempt has failed", func() bool { return len(listFailures()) > 0 })
+	return c, func() *record.MoveFailures { return listFailures()[0] }
+}
+
+func sendNoMemory(result *apiv1.AttemptResult) {
+	result.FailureSide, result.Metrics.SentBytes = apiv1.FailureSide_FAILURE_SIDE_SOURCE, 0
+}
+
+func TestWaveGivesUpOnASourceThatSendsNoMemoryForTheStallTimeout(t *testing.T) {
+	c, _ := startFailingWave(t, sendNoMemory)
+	require.Contains(t, c.WaitForPhase(coretest.HostFailed).Reason, "VM vm has failed")
+	require.Less(t, c.GetLastMigration().AttemptNumber, uint32(20))
+}
+
+func TestSentMemoryEndsTheStallOfASource(t *testing.T) {
+	c, getFailures := startFailingWave(t, sendNoMemory)
+	require.NotZero(t, getFailures().StallStartUnixNs)
+	c.Hosts[0].EditResult = nil
+	c.Sleep(5 * time.Second)
+	require.Zero(t, getFailures().StallStartUnixNs)
+}
+
+func TestDestinationThatRefusesAPausedGuestForGoodIsExcluded(t *testing.T) {
+	_, getFailures := startFailingWave(t, func(result *apiv1.AttemptResult) {
+		result.Outcome, result.IsFailurePermanent = apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ROLLED_BACK, true
+	})
+	require.Equal(t, []string{"host-1"}, getFailures().ExcludedDestinations)
+}
+
+func TestPlanNamesAVMThatItsLastMigrationHasThrottled(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.Hosts[0].AddedMetrics = &apiv1.AttemptMetrics{PrecopyRoundCount: 2, MaxThrottle: 0.5}
+	c.MigrateVM("vm", "host-1")
+	plan := coretest.Read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: []string{"host-1"}}})
+	require.Equal(t, []string{"vm"}, plan.ThrottledVmNames)
+}
+
+func TestPermitListsTheStoreNodeOfItsMachine(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 3, 3)
+	c.StartHook()
+	require.Equal(t, []string{"store-0"}, coretest.ListRecords[*record.Permit](c)[0].Stores)
 }
