@@ -26,7 +26,7 @@ func (n *network) retryAndDeliver() {
 	}
 }
 
-func TestVMMThatDiesBeforeItsFirstStepCostsARollback(t *testing.T) {
+func TestVMMThatDiesBeforeItsFirstStepCausesRollback(t *testing.T) {
 	n, a, b := commitToFrozenVMM(t)
 	n.retryAndDeliver()
 	require.Equal(t, stateReleased, a.loadRecord().State, "Running preceded the guest's first step")

@@ -63,7 +63,7 @@ Its assertions are unchanged and it covers the same phases, so it is as strict o
 longer migrates twice without progress, and neither version migrated during the drain.
 `TestBackToBackMigrationsDuringDrainAndReadBack` now forces both by holding the storage.
 
-`TestFrozenDestinationCostsARollback` is unchanged. Its SIGSTOP now returns only once the process has stopped, which
+`TestFrozenDestinationCausesRollback` is unchanged. Its SIGSTOP now returns only once the process has stopped, which
 makes the fault certain and so weakens nothing.
 
 A second model, which wrote none of these changes, checked five more by reading each test before and after:

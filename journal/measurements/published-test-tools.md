@@ -98,8 +98,8 @@ work (load average 80 to 120). The storage does nothing.
 | P1 | `TestWriteIsAcknowledgedOnlyWhenDurableOnTwoReplicas`, `TestWriteCompletesAfterEarlierOverlappingWrites`, `TestSealVoidsAWriteThatRecoveryDidNotSee`, `TestRolledBackNodeNeverVotesWithOldData`, `TestCrashRecoveryMatchesModel` |
 | P2 | `TestCrashAtEveryStepOfTakeAndComplete`, `TestReconnectReplaysABacklogExactlyOnce`, `TestGuestMovesWhileStorageRepliesAreHeld`, `TestFullQueuesSurviveRepeatedMigrations` |
 | P3 | `TestHeldWriteOfTheSourceNeverWins`, `TestNoWriteLandsBehindAConcurrentFence`, `TestWronglyConfirmedHostIsFencedAndStopsItsVM`, `TestPresumedDownCopyStaysSupersededAfterTheLastFailedStart` |
-| P4 | `TestAgentRestartInEachState`, `TestUnknownAttemptIsNotAborted`, `TestSourceNeverResumesIfTheDestinationMayHaveRun`, `TestGuestThatDiesAfterCommitAndBeforeItsFirstStepCostsARollback`, `TestNoTimeoutPermitsAColdStart`, `TestStartAfterTheControllerMissedAHandoffCreatesNoSecondCopy` |
-| P5 | `TestPauseNeedsNoStoreControllerOrFsync`, `TestPauseOpensNoConnectionAndStartsNoProcess`, `TestFrozenDestinationCostsARollback`. The tests assert no speed; the benchmark and the audit do. |
+| P4 | `TestAgentRestartInEachState`, `TestUnknownAttemptIsNotAborted`, `TestSourceNeverResumesIfTheDestinationMayHaveRun`, `TestGuestThatDiesAfterCommitAndBeforeItsFirstStepCausesRollback`, `TestNoTimeoutPermitsAColdStart`, `TestStartAfterTheControllerMissedAHandoffCreatesNoSecondCopy` |
+| P5 | `TestPauseNeedsNoStoreControllerOrFsync`, `TestPauseOpensNoConnectionAndStartsNoProcess`, `TestFrozenDestinationCausesRollback`. The tests assert no speed; the benchmark and the audit do. |
 | Safe to reboot | `TestHostIsNotSafeDuringItsDrain`, `TestDestinationIsUnsafeWhileItsSourceHasNotAcknowledged` |
 
 `crashes.yaml` at commit `ef61150` was valid, with 121 faults, 497 attempts, every host emptied and no violation or I/O error.

@@ -76,7 +76,7 @@ func (v *testVM) killDestinationWithItsAgent(beforeQEMUExit func(host string)) *
 	return migration
 }
 
-func TestQEMUThatDiesWithItsAgentBeforeItsFirstStepCostsARollback(t *testing.T) {
+func TestQEMUThatDiesWithItsAgentBeforeItsFirstStepCausesRollback(t *testing.T) {
 	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
 		v := c.createLinuxVM(1, "")
 		v.waitForBootCount(1)

@@ -87,18 +87,18 @@ func (l linkInfo) isUp() bool { return l.Attrs().Flags&net.FlagUp != 0 }
 func (l linkInfo) isUplink() bool { return l.Type() != "tuntap" && l.Type() != "dummy" }
 
 // checkPort returns whether l passes frames. role names it in the reason.
-func (l linkInfo) checkPort(role string) verdict {
+func (l linkInfo) checkPort(role string) checkResult {
 	name, state := l.Attrs().Name, l.findAttribute(unix.IFLA_LINKINFO, unix.IFLA_INFO_SLAVE_DATA, unix.IFLA_BRPORT_STATE)
 	isBridgePort := unix.ByteSliceToString(l.findAttribute(unix.IFLA_LINKINFO, unix.IFLA_INFO_SLAVE_KIND)) == "bridge"
 	switch {
 	case !l.isUp():
-		return newVerdict(stateBroken, "%s %s is down", role, name)
+		return newCheckResult(stateBroken, "%s %s is down", role, name)
 	case l.Attrs().RawFlags&unix.IFF_LOWER_UP == 0:
-		return newVerdict(stateBroken, "%s %s has no carrier", role, name)
+		return newCheckResult(stateBroken, "%s %s has no carrier", role, name)
 	case isBridgePort && len(state) == 1 && state[0] != portForwarding:
-		return newVerdict(stateConverging, "%s %s is not in the forwarding state of the spanning tree protocol", role, name)
+		return newCheckResult(stateConverging, "%s %s is not in the forwarding state of the spanning tree protocol", role, name)
 	}
-	return verdict{State: stateUnverified}
+	return checkResult{State: stateUnverified}
 }
 
 // getBridge returns an error unless name is a Linux bridge.
@@ -115,7 +115,7 @@ func getBridge(name string) (linkInfo, error) {
 
 // uplinkSummary describes the best uplink of a bridge. It is zero if the bridge has none.
 type uplinkSummary struct {
-	verdict
+	checkResult
 	mtu int
 }
 
@@ -124,7 +124,7 @@ func summarizeUplinks(ports []linkInfo) (best uplinkSummary) {
 		if !port.isUplink() {
 			continue
 		}
-		next := uplinkSummary{verdict: port.checkPort("uplink"), mtu: port.Attrs().MTU}
+		next := uplinkSummary{checkResult: port.checkPort("uplink"), mtu: port.Attrs().MTU}
 		if best.mtu == 0 || next.State < best.State || next.State == best.State && next.mtu > best.mtu {
 			best = next
 		}

@@ -28,9 +28,9 @@ type guestPort struct {
 
 	// After the launch, only instance.watchPorts uses the remaining fields.
 	// expectsMaster is true if the program may have made the tap a port of another interface.
-	expectsMaster   bool
-	programVerdict  verdict
-	nextProgramTime time.Time
+	expectsMaster      bool
+	programCheckResult checkResult
+	nextProgramTime    time.Time
 }
 
 func (p *guestPort) getNetworkName() string { return p.vm.Nics[p.index].Network }
@@ -49,10 +49,10 @@ func (p *guestPort) findSegment(link linkInfo) *segment {
 }
 
 // inspectNetwork returns the state of the network behind the tap, and that of the tap itself.
-func (p *guestPort) inspectNetwork() (local localEndpoint, portVerdict verdict) {
+func (p *guestPort) inspectNetwork() (local localEndpoint, portCheckResult checkResult) {
 	link, err := getLinkByName(p.tapName)
 	if err != nil {
-		return local, portVerdict
+		return local, portCheckResult
 	}
 	if s := p.findSegment(link); s != nil {
 		local = s.inspectBridge()
@@ -66,22 +66,22 @@ func (p *guestPort) inspectNetwork() (local localEndpoint, portVerdict verdict) 
 // inspectForGuest returns whether a guest that has not run here yet would have its network.
 func (p *guestPort) inspectForGuest(ctx context.Context) localEndpoint {
 	if p.hasProgramCheck.Load() {
-		return localEndpoint{endpoint: endpoint{verdict: p.runProgramCheck(ctx)}}
+		return localEndpoint{endpoint: endpoint{checkResult: p.runProgramCheck(ctx)}}
 	}
-	local, portVerdict := p.inspectNetwork()
+	local, portCheckResult := p.inspectNetwork()
 	// A program may leave the tap down until actionActivate.
-	if portVerdict.State > local.State && (p.network.Bridge != "" || portVerdict.State == stateConverging) {
-		local.verdict = portVerdict
+	if portCheckResult.State > local.State && (p.network.Bridge != "" || portCheckResult.State == stateConverging) {
+		local.checkResult = portCheckResult
 	}
 	return local
 }
 
 // maintainConnection attaches a running guest's tap again if it has lost its master. It returns
 // whether the guest has its network, and whether the tap was attached.
-func (p *guestPort) maintainConnection(ctx context.Context) (result verdict, wasAttached bool) {
+func (p *guestPort) maintainConnection(ctx context.Context) (result checkResult, wasAttached bool) {
 	link, err := getLinkByName(p.tapName)
 	if errors.Is(err, unix.ENODEV) {
-		return newVerdict(stateBroken, "tap %s does not exist", p.tapName), false
+		return newCheckResult(stateBroken, "tap %s does not exist", p.tapName), false
 	} else if err != nil {
 		return result, false
 	}
@@ -96,7 +96,7 @@ func (p *guestPort) maintainConnection(ctx context.Context) (result verdict, was
 	result = link.checkPort("tap")
 	if s := p.findSegment(link); s != nil && result.State != stateBroken {
 		// A suspect network may be another host's fault, and a converging probe port concerns no guest.
-		if shared := s.getVerdict(); shared.State == stateBroken || shared.State == stateConverging && s.isAwaitingUplink() {
+		if shared := s.getCheckResult(); shared.State == stateBroken || shared.State == stateConverging && s.isAwaitingUplink() {
 			result = shared
 		}
 	}
@@ -111,17 +111,17 @@ func (s *segment) isAwaitingUplink() bool {
 
 // rejoinBridge leaves a tap that an operator has given another master. The tap keeps its
 // MTU, since a new bridge has the default one until its uplink joins it.
-func (p *guestPort) rejoinBridge(link linkInfo) (result verdict, wasAttached bool) {
+func (p *guestPort) rejoinBridge(link linkInfo) (result checkResult, wasAttached bool) {
 	switch bridge, err := getBridge(p.network.Bridge); {
 	case err != nil && link.Attrs().MasterIndex == 0:
-		return newVerdict(stateBroken, "tap %s is detached: %v", p.tapName, err), false
+		return newCheckResult(stateBroken, "tap %s is detached: %v", p.tapName, err), false
 	case err != nil || link.Attrs().MasterIndex == bridge.Attrs().Index:
 		return result, false
 	case link.Attrs().MasterIndex != 0:
-		return newVerdict(stateBroken, "tap %s is detached from bridge %s, and is a port of another interface", p.tapName, p.network.Bridge), false
+		return newCheckResult(stateBroken, "tap %s is detached from bridge %s, and is a port of another interface", p.tapName, p.network.Bridge), false
 	default:
 		if err := errors.Join(netlink.LinkSetMaster(link, bridge), netlink.LinkSetUp(link)); err != nil {
-			return newVerdict(stateBroken, "tap %s is detached, and cannot join bridge %s: %v", p.tapName, p.network.Bridge, err), false
+			return newCheckResult(stateBroken, "tap %s is detached, and cannot join bridge %s: %v", p.tapName, p.network.Bridge, err), false
 		}
 		return result, true
 	}
@@ -136,25 +136,25 @@ func (p *guestPort) attachWithProgram(ctx context.Context) error {
 	return nil
 }
 
-func (p *guestPort) consultProgram(ctx context.Context, link linkInfo) (result verdict, wasAttached bool) {
+func (p *guestPort) consultProgram(ctx context.Context, link linkInfo) (result checkResult, wasAttached bool) {
 	hasMaster := link.Attrs().MasterIndex != 0
 	if p.expectsMaster = p.expectsMaster || hasMaster; time.Now().Before(p.nextProgramTime) {
-		return p.programVerdict, false
+		return p.programCheckResult, false
 	}
 	switch {
 	case p.expectsMaster && !hasMaster && p.network.Program == "":
-		result = newVerdict(stateBroken, "tap %s is detached, and the agent no longer has this --network", p.tapName)
+		result = newCheckResult(stateBroken, "tap %s is detached, and the agent no longer has this --network", p.tapName)
 	case p.expectsMaster && !hasMaster:
 		err := p.attachWithProgram(ctx)
 		if wasAttached = err == nil; !wasAttached {
-			result = newVerdict(stateBroken, "tap %s is detached: %v", p.tapName, err)
+			result = newCheckResult(stateBroken, "tap %s is detached: %v", p.tapName, err)
 		}
 	case p.hasProgramCheck.Load():
 		result = p.runProgramCheck(ctx)
 	default:
 		return result, false
 	}
-	if p.programVerdict, p.nextProgramTime = result, time.Now().Add(programCheckInterval); result.isFault() || wasAttached {
+	if p.programCheckResult, p.nextProgramTime = result, time.Now().Add(programCheckInterval); result.isFault() || wasAttached {
 		p.nextProgramTime = time.Now().Add(programRetryInterval)
 	}
 	return result, wasAttached
@@ -174,7 +174,7 @@ func (i *instance) watchPorts(ctx context.Context) {
 				i.logger.Info("attached a NIC to its network again", "nic_index", index)
 			}
 			if !result.isFault() && i.receiver != nil && i.receiver.ports[index].isMisrouted() {
-				result = newVerdict(stateBroken, "the guest's unicast frames kept reaching its previous host, and none has reached this one")
+				result = newCheckResult(stateBroken, "the guest's unicast frames kept reaching its previous host, and none has reached this one")
 			}
 			if result.isFault() && fault == "" {
 				fault = toValidText(fmt.Sprintf("NIC %d does not reach network %s: %s", index, port.getNetworkName(), result.Reason))

@@ -131,7 +131,7 @@ func (d *Driver) checkNetwork(ctx context.Context, previous *apiv1.NetworkStatus
 	if s == nil {
 		return nil
 	}
-	waitUntilConverged(ctx, func() verdict { return s.inspectBridge().verdict })
+	waitUntilConverged(ctx, func() checkResult { return s.inspectBridge().checkResult })
 	switch path, current := s.checkPeers(false), s.getStatus(); {
 	case current.State > max(previous.State, stateVerified):
 		return errors.New(current.Reason)

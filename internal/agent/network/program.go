@@ -51,9 +51,9 @@ func (p *guestPort) runAction(ctx context.Context, action string) error {
 	return err
 }
 
-func (n *nic) runProgramCheck(ctx context.Context) verdict {
+func (n *nic) runProgramCheck(ctx context.Context) checkResult {
 	_, status, err := n.runProgram(ctx, actionCheck)
-	result := verdict{State: cmp.Or(statesByCheckStatus[status], stateUnverified)}
+	result := checkResult{State: cmp.Or(statesByCheckStatus[status], stateUnverified)}
 	if err != nil {
 		result.Reason = err.Error()
 	}

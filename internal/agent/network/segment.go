@@ -28,9 +28,9 @@ type segment struct {
 
 	// mutex guards the remaining fields, and is never held during a system call.
 	mutex sync.Mutex
-	// local is from the latest inspection, and peerVerdict from the latest probes since local has changed.
-	local       endpoint
-	peerVerdict verdict
+	// local is from the latest inspection, and peerCheckResult from the latest probes since local has changed.
+	local           endpoint
+	peerCheckResult checkResult
 	// hadUplink and bestPath are the best that this agent has seen.
 	hadUplink bool
 	bestPath  pathQuality
@@ -47,7 +47,7 @@ func (s *segment) inspectBridge() localEndpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.hadUplink = s.hadUplink || local.HasUplink; local.IsIsolated && s.hadUplink {
-		local.verdict = newVerdict(stateBroken, "bridge %s has lost its uplink", s.bridgeName)
+		local.checkResult = newCheckResult(stateBroken, "bridge %s has lost its uplink", s.bridgeName)
 	}
 	if local.isFault() {
 		local.ProbeAddress = [6]byte{}
@@ -55,7 +55,7 @@ func (s *segment) inspectBridge() localEndpoint {
 		local.port = s.port
 	}
 	if local.endpoint != s.local {
-		s.local, s.peerVerdict, s.needsPeerCheck = local.endpoint, verdict{}, true
+		s.local, s.peerCheckResult, s.needsPeerCheck = local.endpoint, checkResult{}, true
 	}
 	local.BestPath = s.bestPath
 	return local
@@ -70,25 +70,25 @@ func (s *segment) readBridge() endpoint {
 	}
 	switch {
 	case errors.Is(err, unix.ENODEV):
-		return endpoint{verdict: verdict{State: stateBroken, Reason: err.Error()}}
+		return endpoint{checkResult: checkResult{State: stateBroken, Reason: err.Error()}}
 	case err != nil:
-		return endpoint{verdict: verdict{State: stateUnverified, Reason: err.Error()}}
+		return endpoint{checkResult: checkResult{State: stateUnverified, Reason: err.Error()}}
 	case !bridge.isUp():
-		return endpoint{verdict: newVerdict(stateBroken, "bridge %s is down", s.bridgeName)}
+		return endpoint{checkResult: newCheckResult(stateBroken, "bridge %s is down", s.bridgeName)}
 	}
 	uplink := summarizeUplinks(ports)
-	local := endpoint{verdict: uplink.verdict, IsIsolated: uplink.mtu == 0, HasUplink: uplink.State == stateUnverified}
+	local := endpoint{checkResult: uplink.checkResult, IsIsolated: uplink.mtu == 0, HasUplink: uplink.State == stateUnverified}
 	if local.IsIsolated {
 		uplink.mtu = bridge.Attrs().MTU
 	}
-	portVerdict, err := s.connectProbePort(bridge, min(uplink.mtu, maxTapMTU))
+	portCheckResult, err := s.connectProbePort(bridge, min(uplink.mtu, maxTapMTU))
 	if err != nil {
-		portVerdict = newVerdict(stateUnverified, "the agent has no probe port: %v", err)
+		portCheckResult = newCheckResult(stateUnverified, "the agent has no probe port: %v", err)
 	} else {
 		local.ProbeAddress = s.port.address
 	}
 	if !local.isFault() {
-		local.verdict = portVerdict
+		local.checkResult = portCheckResult
 	}
 	// A bridge takes the lowest MTU of its ports, which may have been that of the probe port.
 	if current, err := getLink(bridge.Attrs().Index); err == nil {
@@ -98,7 +98,7 @@ func (s *segment) readBridge() endpoint {
 }
 
 // connectProbePort changes nothing if the port exists with these settings.
-func (s *segment) connectProbePort(bridge linkInfo, mtu int) (result verdict, err error) {
+func (s *segment) connectProbePort(bridge linkInfo, mtu int) (result checkResult, err error) {
 	if s.isClosed {
 		return result, errors.New("the port is closed")
 	}
@@ -201,19 +201,19 @@ func (s *segment) checkPeers(skipsBroadcast bool) pathQuality {
 }
 
 func (s *segment) applyEvidence(local endpoint, results []evidence) {
-	worst, isEveryBridgeIsolated := verdict{}, local.IsIsolated && len(results) > 0
+	worst, isEveryBridgeIsolated := checkResult{}, local.IsIsolated && len(results) > 0
 	for _, result := range results {
-		if next := judgeSide(result.local, result.remote, result.path); next.State > worst.State && !local.isFault() {
+		if next := classifySide(result.local, result.remote, result.path); next.State > worst.State && !local.isFault() {
 			worst = next
 		}
 		isEveryBridgeIsolated = isEveryBridgeIsolated && result.remote.IsIsolated
 	}
 	if getBestPath(results) == pathComplete {
-		worst = verdict{State: stateVerified}
+		worst = checkResult{State: stateVerified}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.peerVerdict = worst; isEveryBridgeIsolated && s.hadUplink {
+	if s.peerCheckResult = worst; isEveryBridgeIsolated && s.hadUplink {
 		// The operator has made it an isolated network.
 		s.hadUplink, s.bestPath = false, pathUnknown
 	}
@@ -222,16 +222,16 @@ func (s *segment) applyEvidence(local endpoint, results []evidence) {
 func (s *segment) getStatus() *apiv1.NetworkStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.local.verdict
+	current := s.local.checkResult
 	if current.Reason == "" {
-		if current = s.peerVerdict; current == (verdict{}) {
-			current = verdict{State: stateUnverified, Reason: "no other host has exchanged probes with it"}
+		if current = s.peerCheckResult; current == (checkResult{}) {
+			current = checkResult{State: stateUnverified, Reason: "no other host has exchanged probes with it"}
 		}
 	}
 	return &apiv1.NetworkStatus{Name: s.networkName, State: current.State, Reason: toValidText(current.Reason), Mtu: uint32(s.local.MTU), HasUplink: s.local.HasUplink}
 }
 
-func (s *segment) getVerdict() verdict {
+func (s *segment) getCheckResult() checkResult {
 	status := s.getStatus()
-	return verdict{State: status.State, Reason: status.Reason}
+	return checkResult{State: status.State, Reason: status.Reason}
 }

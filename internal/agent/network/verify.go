@@ -26,7 +26,7 @@ const (
 )
 
 // waitUntilConverged repeats check while it returns stateConverging, and returns its last result.
-func waitUntilConverged(ctx context.Context, check func() verdict) verdict {
+func waitUntilConverged(ctx context.Context, check func() checkResult) checkResult {
 	ctx, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
 	for {
@@ -39,13 +39,13 @@ func waitUntilConverged(ctx context.Context, check func() verdict) verdict {
 // verifyForBoot returns an error if a guest that boots now would lack its network. A suspect
 // network does not stop it, because the other host of the failing path is suspect too.
 func (p *guestPort) verifyForBoot(ctx context.Context) error {
-	result := waitUntilConverged(ctx, func() verdict { return p.inspectForGuest(ctx).verdict })
+	result := waitUntilConverged(ctx, func() checkResult { return p.inspectForGuest(ctx).checkResult })
 	if s := p.driver.segments[p.getNetworkName()]; s != nil && !result.isFault() {
 		ctx, cancel := context.WithTimeout(ctx, bootProbeTimeout)
 		defer cancel()
 		// Other callers may share the probes, so the timeout ends only the wait.
-		startTask(ctx, func(context.Context) { s.checkPeers(s.getVerdict().State == stateVerified) }).end(ctx)
-		result = s.getVerdict()
+		startTask(ctx, func(context.Context) { s.checkPeers(s.getCheckResult().State == stateVerified) }).end(ctx)
+		result = s.getCheckResult()
 	}
 	if result.isFault() && result.State != stateSuspect {
 		return p.newFaultError(p.driver.config.Host, result)
@@ -53,34 +53,34 @@ func (p *guestPort) verifyForBoot(ctx context.Context) error {
 	return nil
 }
 
-func (p *guestPort) newFaultError(host string, result verdict) error {
+func (p *guestPort) newFaultError(host string, result checkResult) error {
 	return fmt.Errorf("network %s does not work on %s: %s", p.getNetworkName(), host, result.Reason)
 }
 
 // checkDestination returns whether the NIC would have its network on the destination of command.
-func (p *guestPort) checkDestination(ctx context.Context, command *nodepb.StartAttempt, skipsBroadcast bool) (verdict, error) {
+func (p *guestPort) checkDestination(ctx context.Context, command *nodepb.StartAttempt, skipsBroadcast bool) (checkResult, error) {
 	local, _ := p.inspectNetwork()
 	peer := &nodepb.NetworkPeer{Network: p.getNetworkName(), Host: command.Destination, Address: command.DestinationAddress}
 	result, err := p.driver.probePeer(ctx, local, peer, probeRequest{
 		VMID: command.Assignment.Spec.Id, AttemptID: command.Assignment.AttemptId, NICIndex: uint8(p.index), NeedsOtherPath: true, skipsBroadcast: skipsBroadcast,
 	})
 	if err != nil {
-		return verdict{}, fmt.Errorf("check network %s on %s: %w", peer.Network, peer.Host, err)
+		return checkResult{}, fmt.Errorf("check network %s on %s: %w", peer.Network, peer.Host, err)
 	}
 	remote := result.remote
-	judgement := judgeSide(remote, result.local, result.path)
+	judgement := classifySide(remote, result.local, result.path)
 	switch {
 	case judgement.State == stateBroken:
 	case remote.MTU != 0 && remote.MTU < local.MTU:
-		judgement = newVerdict(stateBroken, "its MTU is %d, expected at least the %d of %s", remote.MTU, local.MTU, result.local.host)
+		judgement = newCheckResult(stateBroken, "its MTU is %d, expected at least the %d of %s", remote.MTU, local.MTU, result.local.host)
 	case local.State == stateConverging && local.HasUplink && remote.ProbeAddress != [6]byte{}:
-		judgement = local.verdict // This agent has just started, and its probe port is about to forward.
+		judgement = local.checkResult // This agent has just started, and its probe port is about to forward.
 	}
 	return judgement, nil
 }
 
 // refuseDestination returns nil unless result is a fault, which counts against the destination if it is certainly there.
-func (p *guestPort) refuseDestination(command *nodepb.StartAttempt, result verdict) error {
+func (p *guestPort) refuseDestination(command *nodepb.StartAttempt, result checkResult) error {
 	switch {
 	case !result.isFault():
 		return nil
@@ -99,10 +99,10 @@ func (i *instance) verifyDestination(ctx context.Context, stream vmm.Stream, com
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	results := make([]verdict, len(i.ports))
+	results := make([]checkResult, len(i.ports))
 	for index, port := range i.ports {
 		group.Go(func() (err error) {
-			results[index] = waitUntilConverged(ctx, func() (result verdict) {
+			results[index] = waitUntilConverged(ctx, func() (result checkResult) {
 				result, err = port.checkDestination(ctx, command, false)
 				return result
 			})

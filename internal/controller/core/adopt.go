@@ -108,7 +108,7 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		if !hasRightToRun(report) {
 			continue
 		}
-		reply := c.requireDescription(placeholder, h)
+		reply := c.ensureDescription(placeholder, h)
 		if reply == nil {
 			continue
 		}
@@ -140,8 +140,8 @@ func (c *Core) indexGrantedDisks(placeholder *vm, h *host, assignment *nodepb.As
 	}
 }
 
-// requireDescription asks h for the assignment of its copy. It returns nil until h has replied with success.
-func (c *Core) requireDescription(v *vm, h *host) *nodepb.CommandReply {
+// ensureDescription asks h for the assignment of its copy. It returns nil until h has replied with success.
+func (c *Core) ensureDescription(v *vm, h *host) *nodepb.CommandReply {
 	k := v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.Describe, Number: uint64(h.reports[v.Spec.Id].GrantNumber)})
 	k.SendUntilSuccess(func() *nodepb.HostCommand {
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Describe{Describe: &nodepb.DescribeCopy{VmId: v.Spec.Id}}}

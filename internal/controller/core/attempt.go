@@ -317,7 +317,7 @@ func (c *Core) closeAttempt(v *vm, a *attempt, state apiv1.MigrationState, reaso
 	a.edit().Migration.State, a.edit().Migration.Reason, a.edit().Migration.EndUnixNs = state, reason, c.clock.Now().UnixNano()
 	a.edit().Migration.Phase = apiv1.HandoffPhase_HANDOFF_PHASE_UNSPECIFIED
 	v.attempt = nil
-	c.noteFailedGrant(v, a)
+	c.recordFailedGrant(v, a)
 	c.attempts.MarkFinal(a)
 	if outgoingID := c.getOwnerReport(v).GetOutgoingAttemptId(); outgoingID != 0 && outgoingID != a.Id || v.hasUnsavedSettings() || v.getDiskRevision() != 0 {
 		// The owner's unexpected attempt, and the settings of the VM and its disks, wait while an attempt is open.

@@ -75,9 +75,9 @@ func (c *Core) checkNoClaimant(v *vm) error {
 	return nil
 }
 
-// noteFailedGrant keeps the destination of a closed attempt from claiming the VM with its grant. Only a source
+// recordFailedGrant keeps the destination of a closed attempt from claiming the VM with its grant. Only a source
 // that runs on under a lower grant proves the failure: outdated records may repeat an attempt that has completed.
-func (c *Core) noteFailedGrant(v *vm, a *attempt) {
+func (c *Core) recordFailedGrant(v *vm, a *attempt) {
 	hasRival := a.Result.GetHighestGrantNumber() >= a.GrantNumber
 	// An attempt without metrics has not begun. Its source may still begin it for a repeated command.
 	if !ownership.IsRetained(a.stored) || a.Result.Metrics == nil || hasRival || c.getOwner(v) != a.source || c.getOwnerReport(v).GetState() != copyRunning || v.Owner.GrantNumber >= a.GrantNumber {

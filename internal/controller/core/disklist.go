@@ -237,7 +237,7 @@ func advanceDiskChange(c *Core, v *vm, h *host) {
 	switch {
 	case !slices.Equal(expectedIDs, reportedIDs):
 		// Only a restore makes them differ.
-		if reply := c.requireDescription(v, h); c.verifyGrants(v, h, reply) {
+		if reply := c.ensureDescription(v, h); c.verifyGrants(v, h, reply) {
 			adoptDisks(c, v, h, reply.Assignment)
 		}
 	case index < 0:

@@ -38,7 +38,7 @@ func (c *Core) reconcileOwnership(v *vm) {
 	decision := ownership.Decide(v.Vm, v.attempt.GetRecord(), facts)
 	for index, h := range hosts {
 		if decision.Copies[index].Claim == ownership.UnprovenClaim {
-			facts[index].HasSignedGrants = c.verifyGrants(v, h, c.requireDescription(v, h))
+			facts[index].HasSignedGrants = c.verifyGrants(v, h, c.ensureDescription(v, h))
 			decision = ownership.Decide(v.Vm, v.attempt.GetRecord(), facts)
 		}
 	}
@@ -57,8 +57,8 @@ func (c *Core) reconcileOwnership(v *vm) {
 	for index, h := range hosts {
 		if decision.Copies[index].Claim == ownership.AcceptedClaim {
 			if facts[index].HasSignedGrants {
-				adoptDisks(c, v, h, c.requireDescription(v, h).Assignment)
-				c.adoptVariablesDisk(v, h, c.requireDescription(v, h).Assignment)
+				adoptDisks(c, v, h, c.ensureDescription(v, h).Assignment)
+				c.adoptVariablesDisk(v, h, c.ensureDescription(v, h).Assignment)
 			}
 			c.setOwner(v, h, facts[index].Report)
 		}

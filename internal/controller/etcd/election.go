@@ -338,7 +338,7 @@ func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 	}
 	// A claim that has timed out may still be applied, so it is repeated like any other write.
 	err := term.Commit(ctx, nil)
-	e.noteClaimResult(err)
+	e.recordClaimResult(err)
 	switch {
 	case err == nil:
 		return term, nil

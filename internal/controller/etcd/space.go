@@ -25,7 +25,7 @@ func (e *Election) GetProblem() string {
 	return ""
 }
 
-func (e *Election) noteClaimResult(err error) {
+func (e *Election) recordClaimResult(err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isEtcdFull = errors.Is(err, rpctypes.ErrNoSpace)

@@ -165,7 +165,7 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 		g.contactTime.Store(new(time.Now()))
 		for _, envelope := range batch.Envelopes {
 			if position := envelope.GetWitnessedPosition(); position != nil {
-				g.noteWitnessedPosition(link, position)
+				g.applyWitnessedPosition(link, position)
 				continue
 			}
 			g.mutex.Lock()

@@ -83,7 +83,7 @@ func (l *leaderLink) takesHellos() bool {
 	return !l.leadership.GetTakesPositionReports() || l.witnessedPosition.Load() != nil
 }
 
-func (g *Gateway) noteWitnessedPosition(link *leaderLink, position *nodepb.LogPosition) {
+func (g *Gateway) applyWitnessedPosition(link *leaderLink, position *nodepb.LogPosition) {
 	if link.witnessedPosition.Store(position); position.RecordsId != 0 {
 		g.followedPosition.Store(position)
 	}

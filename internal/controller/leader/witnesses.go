@@ -109,7 +109,7 @@ func (l *Leader) applyPositions(link *gatewayLink, batch *relay.Batch) {
 	}
 	if _, isTracked := l.trackedLinks[link]; !isTracked {
 		l.trackedLinks[link] = struct{}{}
-		l.tracker.NoteController(witness.Controller{Name: link.controller, MachineID: batch.Origin.GetMachineId(), FollowedPosition: batch.FollowedPosition})
+		l.tracker.RecordController(witness.Controller{Name: link.controller, MachineID: batch.Origin.GetMachineId(), FollowedPosition: batch.FollowedPosition})
 		l.sendWitnessedPosition(link)
 	}
 	remaining := batch.Envelopes[:0]

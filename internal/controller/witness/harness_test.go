@@ -70,7 +70,7 @@ func (c *cluster) startTerm() {
 	c.etcd.leadership = &record.Leadership{Term: term, Lineage: witness.StartLineage(c.etcd.leadership, term, c.random)}
 	c.tracker, c.writeIDsByCount = witness.New(witness.Config{Lineage: c.etcd.leadership.Lineage, Random: c.random, Voters: voters}, c.now), map[uint64][]int{}
 	for _, name := range voters[1:] {
-		c.tracker.NoteController(witness.Controller{Name: name, FollowedPosition: c.followed})
+		c.tracker.RecordController(witness.Controller{Name: name, FollowedPosition: c.followed})
 	}
 	for _, s := range c.stores {
 		s.session, s.request = 0, nil

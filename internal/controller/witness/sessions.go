@@ -51,9 +51,9 @@ func (t *Tracker) Connect(id Session, name string, report *Report) error {
 	defer t.settle()
 	node := &record.Witness{Name: name, Incarnation: report.Incarnation, FailureDomain: report.FailureDomain, MachineId: report.MachineId}
 	if err := CheckPosition(t.lineage, report.Position, t.now); err != nil {
-		return t.noteRefusal(node, report, err)
+		return t.recordRefusal(node, report, err)
 	} else if t.lineage.IsUnused && report.HasData {
-		return t.noteRefusal(node, report, errForeign)
+		return t.recordRefusal(node, report, errForeign)
 	}
 	if report.IsStore && report.CanWitness {
 		s := &session{id: id, node: node, hasPosition: report.Position.GetRecordsId() == t.lineage.RecordsId}
@@ -63,7 +63,7 @@ func (t *Tracker) Connect(id Session, name string, report *Report) error {
 	return nil
 }
 
-func (t *Tracker) noteRefusal(node *record.Witness, report *Report, cause error) error {
+func (t *Tracker) recordRefusal(node *record.Witness, report *Report, cause error) error {
 	kind := "host"
 	if report.IsStore {
 		kind = "store node"

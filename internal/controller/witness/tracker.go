@@ -102,8 +102,8 @@ func New(config Config, now time.Time) *Tracker {
 // SetTime precedes each other input.
 func (t *Tracker) SetTime(now time.Time) { t.now = now }
 
-// NoteController counts a process that has followed open records since its start, whose etcd member cannot have been rolled back.
-func (t *Tracker) NoteController(controller Controller) {
+// RecordController counts a process that has followed open records since its start, whose etcd member cannot have been rolled back.
+func (t *Tracker) RecordController(controller Controller) {
 	position := controller.FollowedPosition
 	t.continuousControllers[controller.Name] = position.GetRecordsId() == t.lineage.RecordsId && CheckPosition(t.lineage, position, t.now) == nil
 	t.controllerMachines[controller.MachineID] = controller.MachineID != ""

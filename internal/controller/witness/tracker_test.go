@@ -60,8 +60,8 @@ func TestStateAfterAFault(t *testing.T) {
 		"a restart of two of three controllers": {func(c *cluster) {
 			followed := c.followed
 			c.restartControllers(c.etcd)
-			c.tracker.NoteController(witness.Controller{Name: voters[0], FollowedPosition: followed})
-			c.tracker.NoteController(witness.Controller{Name: "learner", FollowedPosition: followed})
+			c.tracker.RecordController(witness.Controller{Name: voters[0], FollowedPosition: followed})
+			c.tracker.RecordController(witness.Controller{Name: "learner", FollowedPosition: followed})
 		}, awaitingWitnesses, "store-2 is absent"},
 		"a rollback":                            {func(c *cluster) { c.loseWrite(); c.connectStores(c.stores...) }, awaitingConfirmation, "store-0 is refused: the controllers' records were rolled back"},
 		"a rollback whose witness stays absent": {func(c *cluster) { c.loseWrite(); c.connectStores(c.stores[1:]...) }, awaitingWitnesses, "store-0 is absent"},
@@ -136,7 +136,7 @@ func TestStateAfterAFault(t *testing.T) {
 
 func TestWriteIsReleasedByAWitnessOnAnotherMachineThanAController(t *testing.T) {
 	c := startCluster(3)
-	c.tracker.NoteController(witness.Controller{Name: voters[0], MachineID: c.stores[0].machineID})
+	c.tracker.RecordController(witness.Controller{Name: voters[0], MachineID: c.stores[0].machineID})
 	c.writeRecord()
 	c.savePosition(c.stores[0])
 	require.Len(t, c.listReleasedWrites(), 1)

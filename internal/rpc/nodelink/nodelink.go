@@ -231,7 +231,7 @@ func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
 		s.watchdog.Reset(SilenceTimeout)
 		command, err := s.inner.Recv()
 		if err != nil {
-			s.state.noteStreamError(err)
+			s.state.recordStreamError(err)
 			s.cancel(err)
 			return nil, err
 		}

@@ -38,7 +38,7 @@ func (s *linkState) advanceStamp(minStamp int64) int64 {
 	return s.lastStamp
 }
 
-func (s *linkState) noteStreamError(err error) {
+func (s *linkState) recordStreamError(err error) {
 	for _, detail := range status.Convert(err).Details() {
 		if stamp, isStamp := detail.(*wrapperspb.Int64Value); isStamp {
 			s.advanceStamp(stamp.Value)

@@ -124,13 +124,13 @@ var grpcProtocols = []string{"h2"}
 func (c grpcCredentials) ClientHandshake(ctx context.Context, _ string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	config := c.transport.credentials.NewClientTLSConfig(c.peerRoles[0], "")
 	config.NextProtos = grpcProtocols
-	return addAuthInfo(c.transport.secureClient(ctx, socket, config))
+	return addAuthInfo(c.transport.performClientHandshake(ctx, socket, config))
 }
 
 func (c grpcCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	config := c.transport.credentials.NewServerTLSConfig(c.peerRoles...)
 	config.NextProtos = grpcProtocols
-	return addAuthInfo(c.transport.secure(context.Background(), socket, tls.Server, config))
+	return addAuthInfo(c.transport.performHandshake(context.Background(), socket, tls.Server, config))
 }
 
 func addAuthInfo(conn Conn, err error) (net.Conn, credentials.AuthInfo, error) {

@@ -112,7 +112,7 @@ func (l *Listener) acceptSockets() {
 }
 
 func (l *Listener) admit(ctx context.Context, socket net.Conn) {
-	conn, err := l.transport.secure(ctx, socket, tls.Server, l.config)
+	conn, err := l.transport.performHandshake(ctx, socket, tls.Server, l.config)
 	if err != nil {
 		// EOF is a port probe or a client that timed out.
 		if l.ctx.Err() == nil && !errors.Is(err, io.EOF) {

@@ -108,11 +108,11 @@ func (t *Transport) Dial(ctx context.Context, address string, role pki.Role, nam
 	}
 	config := t.credentials.NewClientTLSConfig(role, name)
 	config.NextProtos = t.protocols
-	return t.secureClient(ctx, socket, config)
+	return t.performClientHandshake(ctx, socket, config)
 }
 
-func (t *Transport) secureClient(ctx context.Context, socket net.Conn, config *tls.Config) (Conn, error) {
-	conn, err := t.secure(ctx, socket, tls.Client, config)
+func (t *Transport) performClientHandshake(ctx context.Context, socket net.Conn, config *tls.Config) (Conn, error) {
+	conn, err := t.performHandshake(ctx, socket, tls.Client, config)
 	if err != nil || t.faults == nil {
 		return conn, err
 	}
@@ -123,8 +123,8 @@ func (t *Transport) secureClient(ctx context.Context, socket net.Conn, config *t
 	return conn, nil
 }
 
-// secure runs one side of the handshake. It closes socket on an error.
-func (t *Transport) secure(ctx context.Context, socket net.Conn, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
+// performHandshake runs one side of the handshake. It closes socket on an error.
+func (t *Transport) performHandshake(ctx context.Context, socket net.Conn, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn, err := newSecureConn(ctx, socket, newSide, config)

@@ -34,9 +34,9 @@ type lane struct {
 	// avoidUntil is the time until which reads prefer another node's payload.
 	avoidUntil time.Duration
 	// disconnectTime is when the link last went down.
-	disconnectTime time.Duration
-	echo           echoState
-	lossVerdicts   [priorityCount]lossVerdict
+	disconnectTime   time.Duration
+	echo             echoState
+	lossProbeResults [priorityCount]lossProbeResult
 }
 
 func (l *lane) markReady(class priority) {

@@ -57,17 +57,17 @@ func resendIfLost(op *operation, now time.Duration) (isResent bool) {
 	return isResent
 }
 
-// lossVerdict is the result of a lane's latest wire.SplitLink.ProbeLoss.
-type lossVerdict struct {
+// lossProbeResult is the result of a lane's latest wire.SplitLink.ProbeLoss.
+type lossProbeResult struct {
 	time      time.Duration
 	isBlocked bool
 }
 
 // isConnectionBlocked asks the link once per check and class.
 func (l *lane) isConnectionBlocked(class priority, now time.Duration) bool {
-	verdict := &l.lossVerdicts[class]
-	if link, isSplit := l.peer.link.(wire.SplitLink); isSplit && verdict.time != now {
-		*verdict = lossVerdict{now, link.ProbeLoss(class == priorityBulk)}
+	result := &l.lossProbeResults[class]
+	if link, isSplit := l.peer.link.(wire.SplitLink); isSplit && result.time != now {
+		*result = lossProbeResult{now, link.ProbeLoss(class == priorityBulk)}
 	}
-	return verdict.isBlocked
+	return result.isBlocked
 }

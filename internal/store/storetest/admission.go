@@ -108,7 +108,7 @@ func (n *Node) rememberState() {
 	n.positions[n.remembered.Incarnation] = max(n.positions[n.remembered.Incarnation], n.remembered.Position)
 }
 
-func (a *Authority) noteCommit(n *Node) {
+func (a *Authority) recordCommit(n *Node) {
 	if n.session != nil {
 		n.rememberState()
 	}

@@ -16,7 +16,7 @@ type process struct {
 	afterReceive func()
 }
 
-func (p *process) noteActivity() {
+func (p *process) recordActivity() {
 	if p.afterReceive != nil {
 		p.afterReceive()
 	}
@@ -79,13 +79,13 @@ func (l *link) dial() {
 	c.accepted = l.target.Replica.Accept(l.owner.role, l.owner.name, c.wakeServer)
 	l.current = c
 	l.endpoint.SetConnected(true)
-	l.owner.noteActivity()
+	l.owner.recordActivity()
 }
 
 func (l *link) reportDown() {
 	l.current = nil
 	l.endpoint.SetConnected(false)
-	l.owner.noteActivity()
+	l.owner.recordActivity()
 	l.network.cluster.Schedule(RedialDelay, l.dial)
 }
 
@@ -133,10 +133,10 @@ func (c *connection) deliverPacket(packet *Packet) {
 	switch isReply := packet.Message.IsReply(); {
 	case isReply && c.isCurrent():
 		c.link.endpoint.Receive(batch)
-		c.link.owner.noteActivity()
+		c.link.owner.recordActivity()
 	case !isReply && !c.server.isDead:
 		c.accepted.Handle(batch)
-		c.server.noteActivity()
+		c.server.recordActivity()
 	default:
 		packet.Message.Release()
 	}

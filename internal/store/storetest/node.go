@@ -124,7 +124,7 @@ func (n *Node) commit() {
 		return
 	}
 	n.Replica.NotifyDurable(position)
-	n.cluster.Authority.noteCommit(n)
+	n.cluster.Authority.recordCommit(n)
 	if hasWorked, err := n.Engine.Maintain(); hasWorked && !errors.Is(err, engine.ErrFull) {
 		n.scheduleCommit()
 	}

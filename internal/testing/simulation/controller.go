@@ -90,7 +90,7 @@ func (c *controller) start() {
 	t.queue.Write(nil)
 	c.updateTracker(func(tracker *witness.Tracker) {
 		for _, name := range voterNames {
-			tracker.NoteController(witness.Controller{Name: name, MachineID: c.getOrigin(name).MachineId, FollowedPosition: c.followedPosition})
+			tracker.RecordController(witness.Controller{Name: name, MachineID: c.getOrigin(name).MachineId, FollowedPosition: c.followedPosition})
 		}
 	})
 	c.runTick(t, 0)

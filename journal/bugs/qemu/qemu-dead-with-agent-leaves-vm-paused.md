@@ -10,4 +10,4 @@ A log of the second monitor's events was rejected: QEMU cannot close it, and it 
 
 **Cost.** One file per incoming copy, and in the pause two short writes and up to two per disk. A QEMU that was built without the trace backend `log` behaves as before.
 
-**Tests.** `TestQEMUThatDiesWithItsAgentBeforeItsFirstStepCostsARollback` was an expected failure. `TestQEMUThatDiesWithItsAgentAfterItsFirstStepLeavesTheSourcePaused` and `TestOnlyATraceThatEndsWithTheLoadProvesThatTheGuestNeverRan` guard against a false proof.
+**Tests.** `TestQEMUThatDiesWithItsAgentBeforeItsFirstStepCausesRollback` was an expected failure. `TestQEMUThatDiesWithItsAgentAfterItsFirstStepLeavesTheSourcePaused` and `TestOnlyATraceThatEndsWithTheLoadProvesThatTheGuestNeverRan` guard against a false proof.

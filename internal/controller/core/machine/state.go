@@ -68,7 +68,7 @@ func (s *State) clearPatchEnd() {
 	s.IsSecondReboot, s.MayHaveOrderedReboot, s.HookEndUnixNs, s.IsPendingBootConfirmed = false, false, 0, false
 }
 
-func (s *State) requireSecondReboot() {
+func (s *State) markSecondReboot() {
 	s.IsBootReleased, s.IsRebootPending, s.IsSecondReboot = true, true, true
 }
 
@@ -116,7 +116,7 @@ func (e PatchEnded) applyTo(s *State) {
 	case e.MayHaveOrderedReboot:
 		if !s.IsRebootPending {
 			s.BootID = e.BootID
-			s.requireSecondReboot()
+			s.markSecondReboot()
 		}
 		if s.IssueUnixNs == 0 {
 			s.IssueUnixNs = e.UnixNs
@@ -148,7 +148,7 @@ func (e Booted) applyTo(s *State) {
 		// A host that awaits its patch stays safe in its next boot.
 		s.BootID, s.IsBootReleased, s.IsRebootPending = e.BootID, s.IsHeldByWave && s.AwaitsAcknowledgement, false
 		if !beganAfterHook {
-			s.requireSecondReboot()
+			s.markSecondReboot()
 		}
 	}
 	s.IsPendingBootConfirmed = s.HookEndUnixNs != 0

@@ -12,20 +12,20 @@ import (
 )
 
 // One search of an index visits at most maxVisitCount hosts, and compares at most
-// maxComparisonCount of those that have no drawback.
+// maxComparisonCount of those that have no penalty.
 const (
 	maxVisitCount      = 1024
 	maxComparisonCount = 16
 )
 
-// drawback is a set of reasons against a host. A higher value is worse.
-type drawback uint8
+// penalty is a set of reasons against a host. A higher value is worse.
+type penalty uint8
 
 const (
-	drawbackOtherCell drawback = 1 << iota
-	drawbackPeerDomain
-	drawbackSuspect
-	drawbackAvoided
+	penaltyOtherCell penalty = 1 << iota
+	penaltyPeerDomain
+	penaltySuspect
+	penaltyAvoided
 )
 
 // Error says why no host can take a VM.
@@ -118,17 +118,17 @@ func (r *request) isAcceptedBy(h *Host) bool {
 	return isAccepted
 }
 
-func (r *request) findDrawbacks(h *Host) (drawbacks drawback) {
+func (r *request) findPenalties(h *Host) (penalties penalty) {
 	if slices.Contains(r.peerDomains, h.FailureDomain) {
-		drawbacks |= drawbackPeerDomain
+		penalties |= penaltyPeerDomain
 	}
 	if h.Tier == TierSuspect {
-		drawbacks |= drawbackSuspect
+		penalties |= penaltySuspect
 	}
 	if slices.Contains(r.AvoidedHosts, h.Name) {
-		drawbacks |= drawbackAvoided
+		penalties |= penaltyAvoided
 	}
-	return drawbacks
+	return penalties
 }
 
 // search keeps the best host that it has been shown.
@@ -136,17 +136,17 @@ type search struct {
 	*request
 	// cell is that of the VM. It is negative for a VM without an id, which has none yet.
 	cell int
-	// minDrawbacks are those of every host that remains to be shown.
-	minDrawbacks  drawback
+	// minPenalties are those of every host that remains to be shown.
+	minPenalties  penalty
 	best          *Host
-	bestDrawbacks drawback
+	bestPenalties penalty
 	bestRank      rank
 	// cause is the highest of any host, and causeHost is the first that has it.
 	cause     errorCause
 	causeHost *Host
 }
 
-// compareHost reports whether h can take the VM with no more than minDrawbacks.
+// compareHost reports whether h can take the VM with no more than minPenalties.
 func (s *search) compareHost(h *Host) bool {
 	if cause, isAccepted := s.checkHost(h); !isAccepted {
 		if cause > s.cause {
@@ -154,32 +154,32 @@ func (s *search) compareHost(h *Host) bool {
 		}
 		return false
 	}
-	drawbacks, rankAfterMove := s.findDrawbacks(h), h.computeRank(s.vm.Spec)
+	penalties, rankAfterMove := s.findPenalties(h), h.computeRank(s.vm.Spec)
 	if s.cell >= 0 && h.cell != s.cell {
-		drawbacks |= drawbackOtherCell
+		penalties |= penaltyOtherCell
 	}
-	if s.best == nil || cmp.Or(cmp.Compare(drawbacks, s.bestDrawbacks), rankAfterMove.compare(s.bestRank)) < 0 {
-		s.best, s.bestDrawbacks, s.bestRank = h, drawbacks, rankAfterMove
+	if s.best == nil || cmp.Or(cmp.Compare(penalties, s.bestPenalties), rankAfterMove.compare(s.bestRank)) < 0 {
+		s.best, s.bestPenalties, s.bestRank = h, penalties, rankAfterMove
 	}
-	return drawbacks <= s.minDrawbacks
+	return penalties <= s.minPenalties
 }
 
-func (s *search) hasHostWithoutDrawback() bool {
-	return s.best != nil && s.bestDrawbacks <= s.minDrawbacks
+func (s *search) hasHostWithoutPenalty() bool {
+	return s.best != nil && s.bestPenalties <= s.minPenalties
 }
 
 // compareCell shows s the best hosts of each tier in one cell of p.
 func (s *search) compareCell(p *pool, cell int) {
 	pivot := &Host{cell: cell}
 	for tier := TierPatched; tier <= TierSuspect; tier++ {
-		if s.hasHostWithoutDrawback() && s.bestRank.tier < tier {
+		if s.hasHostWithoutPenalty() && s.bestRank.tier < tier {
 			return
 		}
 		visitCount, comparisonCount := 0, 0
 		pivot.rank.tier = tier
 		p.byRank.Ascend(pivot, func(h *Host) bool {
 			// A move never lowers a host's rank.
-			if h.cell != cell || h.rank.tier != tier || s.hasHostWithoutDrawback() && h.rank.compare(s.bestRank) >= 0 {
+			if h.cell != cell || h.rank.tier != tier || s.hasHostWithoutPenalty() && h.rank.compare(s.bestRank) >= 0 {
 				return false
 			}
 			if visitCount++; s.compareHost(h) {
@@ -224,9 +224,9 @@ func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error
 		s.cell = f.layout.GetIndex(cells.GetVMKey(v.Spec.Id))
 		s.compareCell(p, s.cell)
 	}
-	if !s.hasHostWithoutDrawback() {
+	if !s.hasHostWithoutPenalty() {
 		if s.cell >= 0 && f.layout.GetCount() > 1 {
-			s.minDrawbacks = drawbackOtherCell
+			s.minPenalties = penaltyOtherCell
 		}
 		for cell := range f.layout.GetCount() {
 			if cell != s.cell {
@@ -237,7 +237,7 @@ func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error
 	visitCount := 0
 	p.byFreeBytes.Reverse(func(h *Host) bool {
 		visitCount++
-		isDone := s.hasHostWithoutDrawback() || s.best != nil && visitCount > maxVisitCount
+		isDone := s.hasHostWithoutPenalty() || s.best != nil && visitCount > maxVisitCount
 		return !isDone && h.GetFreeBytes() >= v.Spec.MemoryBytes && !s.compareHost(h)
 	})
 	switch {

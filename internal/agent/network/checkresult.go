@@ -15,17 +15,17 @@ const (
 	stateBroken     = apiv1.NetworkState_NETWORK_STATE_BROKEN
 )
 
-// verdict is the result of one check of a port or a network.
-type verdict struct {
+// checkResult is the result of one check of a port or a network.
+type checkResult struct {
 	State  apiv1.NetworkState `json:"state"`
 	Reason string             `json:"reason"`
 }
 
-func newVerdict(state apiv1.NetworkState, format string, arguments ...any) verdict {
-	return verdict{State: state, Reason: fmt.Sprintf(format, arguments...)}
+func newCheckResult(state apiv1.NetworkState, format string, arguments ...any) checkResult {
+	return checkResult{State: state, Reason: fmt.Sprintf(format, arguments...)}
 }
 
-func (v verdict) isFault() bool { return v.State >= stateConverging }
+func (v checkResult) isFault() bool { return v.State >= stateConverging }
 
 // pathQuality says which probes cross between two hosts. A higher value is better.
 type pathQuality uint8
@@ -53,7 +53,7 @@ func (q pathQuality) String() string {
 
 // endpoint is what one host knows about its own connection to a network without asking another.
 type endpoint struct {
-	verdict
+	checkResult
 	// MTU is zero if it is unknown.
 	MTU int `json:"mtu"`
 	// IsIsolated is true for a bridge without any uplink, and HasUplink if one forwards.
@@ -73,28 +73,28 @@ type side struct {
 	otherPath pathQuality
 }
 
-// judgeSide returns what the path between subject and reference proves about the network of subject.
-func judgeSide(subject, reference side, path pathQuality) verdict {
+// classifySide returns what the path between subject and reference proves about the network of subject.
+func classifySide(subject, reference side, path pathQuality) checkResult {
 	symptom := fmt.Sprintf("%s between %s and %s", path, subject.host, reference.host)
 	isPartial := path == pathOneWay || path == pathSmallFrames
 	switch {
 	case subject.isFault() || subject.State == stateVerified:
-		return subject.verdict
+		return subject.checkResult
 	case path == pathComplete:
-		return verdict{State: stateVerified}
+		return checkResult{State: stateVerified}
 	case subject.IsIsolated && reference.HasUplink && path <= pathBlocked:
-		return newVerdict(stateBroken, "the bridge has no uplink, while that of %s has one", reference.host)
+		return newCheckResult(stateBroken, "the bridge has no uplink, while that of %s has one", reference.host)
 	case path != pathUnknown && reference.otherPath > path:
-		return newVerdict(stateBroken, "%s, while %s has a better path to another host", symptom, reference.host)
+		return newCheckResult(stateBroken, "%s, while %s has a better path to another host", symptom, reference.host)
 	case subject.otherPath == pathComplete && (path == pathUnknown || reference.otherPath != pathUnknown):
-		return verdict{State: stateVerified}
+		return checkResult{State: stateVerified}
 	case path == pathUnknown && subject.otherPath != pathUnknown && subject.otherPath < subject.BestPath:
-		return newVerdict(stateSuspect, "%s between %s and its peers, unlike earlier", subject.otherPath, subject.host)
+		return newCheckResult(stateSuspect, "%s between %s and its peers, unlike earlier", subject.otherPath, subject.host)
 	case path == pathUnknown || reference.IsIsolated:
 	case path < max(subject.BestPath, reference.BestPath):
-		return newVerdict(stateSuspect, "%s, unlike earlier", symptom)
+		return newCheckResult(stateSuspect, "%s, unlike earlier", symptom)
 	case isPartial && (subject.otherPath != path || reference.otherPath != path):
-		return verdict{State: stateSuspect, Reason: symptom}
+		return checkResult{State: stateSuspect, Reason: symptom}
 	}
-	return verdict{State: stateUnverified, Reason: symptom}
+	return checkResult{State: stateUnverified, Reason: symptom}
 }
