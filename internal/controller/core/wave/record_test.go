@@ -212,3 +212,10 @@ func TestPermitListsTheStoreNodeOfItsMachine(t *testing.T) {
 	c.StartHook()
 	require.Equal(t, []string{"store-0"}, coretest.ListRecords[*record.Permit](c)[0].Stores)
 }
+
+func TestMoveFailuresEndWithTheirWave(t *testing.T) {
+	c, _ := startFailingWave(t, nil)
+	c.ControlWave(coretest.WaveAbort)
+	c.Sleep(5 * time.Second)
+	require.Empty(t, coretest.ListRecords[*record.Host](c)[0].Maintenance.GetMoveFailures())
+}
