@@ -88,6 +88,7 @@ model:
 generate:
 	$(BUF) generate
 	$(GO) test ./test/layout -run Reference -update
+	$(GO) run ./tools/journalindex
 
 clean:
 	rm -rf bin dist

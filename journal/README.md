@@ -1,0 +1,570 @@
+# Journal
+
+Design decisions, past bugs and earlier measurements. `make generate` writes this index from the entries' titles.
+
+## bugs/agent
+
+- [A destination whose agent had restarted in pre-copy still blocked cold starts](bugs/agent/agent-restart-leaves-grant-unanswered.md)
+- [Cancelling a failed attempt ignored its retry](bugs/agent/cancel-ignores-open-retry.md)
+- [`migration cancel` succeeded for a VM that had moved or was lost](bugs/agent/cancel-of-abandoned-attempt-succeeds.md)
+- [A changed header left the replicas of a block different](bugs/agent/changed-header-on-replay.md)
+- [A panicked guest was paused in every attempt to an old host](bugs/agent/crashed-guest-cannot-move-to-old-host.md)
+- [A damaged record was reported as a restore of the controllers](bugs/agent/damaged-record-blocks-stop-and-restart.md)
+- [A damaged record and a silent VMM made the agent kill the only copy](bugs/agent/damaged-record-destroys-guest.md)
+- [A large guest that left a host stretched the pauses of other guests](bugs/agent/departing-vm-stretches-other-pauses.md)
+- [The source dropped the only live copy after a crash of the destination](bugs/agent/destination-crash-after-commit-loses-vm.md)
+- [A drain exhausted the descriptors of an agent near its limit](bugs/agent/drain-exhausts-agent-descriptors.md)
+- [A daemon ignored a SIGTERM just after its start](bugs/agent/early-sigterm-is-lost.md)
+- [A failed migration since the backup ended a VM's automatic restarts](bugs/agent/failed-attempt-ends-auto-restart.md)
+- [The grant of a failed attempt took over a VM](bugs/agent/failed-attempt-grant-takes-over-vm.md)
+- [`vm migrate` reported the VM's condition in place of its failure](bugs/agent/failed-move-reports-vm-condition.md)
+- [A damaged record was not rebuilt in a full runtime directory](bugs/agent/full-directory-blocks-record-rebuild.md)
+- [A full host trapped every start that was placed on it](bugs/agent/full-host-traps-vm-start.md)
+- [The upgraded agent did not start on a full runtime directory](bugs/agent/full-runtime-directory-blocks-upgrade.md)
+- [A reset, power-off or suspend at the stop of a migration was lost](bugs/agent/guest-request-at-the-stop.md)
+- [An agent's restart in a health probe left its host unsafe for good](bugs/agent/health-probe-becomes-held-copy.md)
+- [The stop of a held copy called a running VM stopped](bugs/agent/held-copy-stop-ignores-running-copy.md)
+- [The stop of a held copy succeeded when its host merely disconnected](bugs/agent/held-copy-stop-reports-false-success.md)
+- [A host without a grant blocked a VM](bugs/agent/host-without-grant-blocks-vm.md)
+- [A QEMU VM could not leave a host without a free inode](bugs/agent/host-without-inodes-cannot-evacuate.md)
+- [A frozen VMM outlasted the stall timeout](bugs/agent/hung-source.md)
+- [A hung store node kept a released source in doubt](bugs/agent/hung-store-keeps-source-in-doubt.md)
+- [An import that 58714f6 ended stayed incomplete](bugs/agent/import-finished-under-old-leader-blocks-vm.md)
+- [A guest that powered off after the timeout of its reboot stayed stopped](bugs/agent/late-power-off-ends-reboot.md)
+- [Later VMs took the descriptors of a booting guest's queues](bugs/agent/late-queues-exhaust-agent-descriptors.md)
+- [A migration turned a failed stop or reboot into a success](bugs/agent/migration-hides-failed-stop.md)
+- [After a restore, a running VM was shown as lost](bugs/agent/moved-vm-shown-as-lost.md)
+- [A guest that powered off on an old host was booted again](bugs/agent/old-host-restarts-powered-off-guest.md)
+- [A source's new address kept its destination unsafe](bugs/agent/outcome-sent-to-old-address.md)
+- [A copy of one disk aborted the copy of another disk of its VM](bugs/agent/parallel-copies-of-one-vm-abort.md)
+- [A guest that powered off just after Commit was lost](bugs/agent/power-off-after-commit-crash-is-lost.md)
+- [A stand-in that powered off while no agent ran was shown as lost](bugs/agent/power-off-without-an-agent.md)
+- [A disk with a queue depth of 1 crashed its agent](bugs/agent/queue-depth-one-crashes-agent.md)
+- [A reboot stopped a VM that could not start again](bugs/agent/reboot-leaves-vm-stopped.md)
+- [A reboot left a VM lost on an upgraded agent with a low descriptor limit](bugs/agent/reboot-stops-vm-on-upgraded-full-agent.md)
+- [The leader killed a VM that a refused attempt had moved after all](bugs/agent/repeated-refused-attempt-kills-vm.md)
+- [A VM could not leave a host that had lost the store](bugs/agent/replay-wait-blocks-evacuation.md)
+- [A destination missed a device reset on the source](bugs/agent/reset-before-migration-is-missed.md)
+- [`migration resolve --restart` left a frozen copy as the VM](bugs/agent/resolve-restart-keeps-frozen-copy.md)
+- [A retry timer opened a connection inside a pause](bugs/agent/retry-inside-pause.md)
+- [A rollback paused a QEMU guest for 0.15 s per GiB that it had read](bugs/agent/rollback-unmaps-guest-memory-in-pause.md)
+- [A second agent in another container made a VM run twice](bugs/agent/second-agent-in-container.md)
+- [A SIGCONT before the kill of a frozen destination could lose the VM](bugs/agent/sigcont-before-kill.md)
+- [A stand-in that finished its shutdown under the next agent counted as lost](bugs/agent/stand-in-power-off-reported-as-lost.md)
+- [A running VM with a stopped disk verified no restarted replica](bugs/agent/stopped-device-blocks-migration.md)
+- [A truncated VM record read as an older state](bugs/agent/truncated-vm-record.md)
+- [The units restarted no daemon that had crashed](bugs/agent/unit-does-not-restart-crashed-daemon.md)
+- [An upgrade aborted an import and left its disk bootable](bugs/agent/upgrade-aborts-import-and-leaves-it-bootable.md)
+- [A host that had failed its wave before an upgrade had no guards](bugs/agent/upgrade-forgets-failed-host-guards.md)
+
+## bugs/controller
+
+- [An added controller can still exit once](bugs/controller/added-controller-asks-empty-peer.md)
+- [One of two added controllers exited](bugs/controller/added-controller-exits.md)
+- [`disk adopt` stranded a segment whose nodes were down](bugs/controller/adopt-with-nodes-down-strands-segment.md)
+- [`disk adopt` from a lagging replica missed a running VM](bugs/controller/adopt-without-quorum-misses-running-vm.md)
+- [A wiped controller answered from its records once it had adopted a disk](bugs/controller/adopted-disk-ends-refusal-of-empty-records.md)
+- [An adopted VM lost `--auto-restart`](bugs/controller/adopted-vm-loses-auto-restart.md)
+- [An adopted VM lost its settings](bugs/controller/adoption-loses-settings.md)
+- [`controller backup` replaced a symbolic link or a FIFO](bugs/controller/backup-replaces-symlink-or-fifo.md)
+- [A controller whose etcd failed did not log why](bugs/controller/controller-exits-without-cause.md)
+- [A controller that cannot name a joint version confirmed its source](bugs/controller/controller-lacks-joint-version.md)
+- [Replacing a controller at a new address ended the quorum](bugs/controller/controller-replaced-at-new-address.md)
+- [A controller's snapshot killed a running VM](bugs/controller/controller-snapshot-kills-running-vm.md)
+- [A controller that had once run alone stayed a second leader](bugs/controller/controller-with-own-etcd-second-leader.md)
+- [The current records refused nodes that outdated ones had admitted](bugs/controller/current-records-refuse-node.md)
+- [A deposed leader answered from its old records](bugs/controller/deposed-leader-answers-from-old-records.md)
+- [A backup saved a wiped controller's empty records](bugs/controller/early-backup-saves-lost-records.md)
+- [The embedded etcd never recovered from its quota](bugs/controller/embedded-etcd-nospace.md)
+- [The backup of an empty controller replaced the only good one](bugs/controller/empty-controller-overwrites-backup.md)
+- [One empty store node hid a controller's lost records](bugs/controller/empty-store-hides-lost-records.md)
+- [VMs that ended during a failover made every leader lose its term](bugs/controller/ended-vms-stop-every-leader.md)
+- [An etcd member accepted a wildcard certificate of a peer that it dialled](bugs/controller/etcd-dialer-accepts-wildcard.md)
+- [A full external etcd left no leader](bugs/controller/etcd-nospace-leaves-no-leader.md)
+- [With an external etcd, a removed controller counted for ever](bugs/controller/external-etcd-keeps-retired-controller.md)
+- [An outage of an external etcd delayed the leader long after its end](bugs/controller/external-etcd-outage-delays-leader.md)
+- [A follower kept its cache across a restore of an external etcd](bugs/controller/external-etcd-restore-splits-records.md)
+- [An external etcd's own restore killed a running VM](bugs/controller/external-etcd-snapshot-kills-running-vm.md)
+- [A change of leader cancelled a start that followed a restore](bugs/controller/failover-cancels-start-after-restore.md)
+- [A change of leader dropped a stop that followed a restore](bugs/controller/failover-drops-stop-after-restore.md)
+- [A placement was refused when a follower failed](bugs/controller/follower-failure-refuses-placement.md)
+- [Two foreign store nodes stop the API while the cluster's own have an earlier release](bugs/controller/foreign-stores-stop-the-api-during-upgrade.md)
+- [Two foreign store nodes stopped the API of intact records](bugs/controller/foreign-stores-stop-the-api.md)
+- [A restored controller trusted a voter that had forgotten its promise](bugs/controller/forgotten-promise-after-restore.md)
+- [Idle connections stopped a controller's API](bugs/controller/idle-connections-stop-api.md)
+- [An invalid new certificate ended etcd's quorum](bugs/controller/invalid-certificate-ends-etcd-quorum.md)
+- [An unreachable controller kept its second term](bugs/controller/isolated-leader-keeps-second-term.md)
+- [After a restore, an unreachable leader never ended its term](bugs/controller/isolated-leader-stays-after-restore.md)
+- [One request left a record that made every leader lose its term](bugs/controller/large-options-stop-every-leader.md)
+- [A page of large VMs exceeded the size of a message](bugs/controller/large-page-exceeds-message.md)
+- [A rolled-back majority elects a leader if the nodes are late](bugs/controller/late-nodes-hide-controller-rollback.md)
+- [A second request overwrote a pending stop](bugs/controller/later-request-overwrites-stop.md)
+- [A leader whose API port was unreachable kept its term](bugs/controller/leader-with-unreachable-api-keeps-term.md)
+- [After a restore, one store node's old deletion made a running VM's disk unusable](bugs/controller/minority-deletion-strands-live-disk.md)
+- [A stop mark on a minority killed a later boot](bugs/controller/minority-stop-mark-kills-running-vm.md)
+- [A controller that moved with its data never rejoined after 1,000 writes](bugs/controller/moved-controller-never-rejoins.md)
+- [A restart of every node hid a controller's rollback](bugs/controller/node-restart-hides-controller-rollback.md)
+- [Nodes followed a controller that had lost its records](bugs/controller/nodes-follow-controller-with-lost-records.md)
+- [A rolled-back majority elected a leader just before the nodes connected](bugs/controller/nodes-miss-the-election-delay.md)
+- [An old leader ignored the options of a new command](bugs/controller/old-leader-accepts-new-options.md)
+- [An earlier leader would call the source of a superseded attempt safe](bugs/controller/old-leader-ignores-unfenced-source.md)
+- [A completed restore hid a later loss of a VM](bugs/controller/old-restore-hides-lost-vms.md)
+- [Hosts that share too little CPU time reconnect without end](bugs/controller/overloaded-hosts-reconnect-forever.md)
+- [A start waited for an import that it prevented](bugs/controller/pending-start-blocks-import.md)
+- [A backup from before an upgrade turned off the holder check](bugs/controller/pre-upgrade-backup-skips-holder-check.md)
+- [The wait for a silent controller ended at its first refused connection](bugs/controller/rebooted-machine-ends-election-delay.md)
+- [A renewed certificate never reached an external etcd](bugs/controller/renewal-misses-external-etcd.md)
+- [A leader that a restore had replaced booted a deleted VM on a reused disk](bugs/controller/replaced-leader-adopts-higher-term.md)
+- [A wave released a replaced voter before any node had its successor](bugs/controller/replaced-voter-released-too-early.md)
+- [A refused request took 40 times its size in memory](bugs/controller/request-decoding-exhausts-controller.md)
+- [A restart made a wiped controller answer from its empty records](bugs/controller/restart-ends-refusal-of-empty-records.md)
+- [A deleted VM booted by itself after a restore](bugs/controller/restore-auto-restarts-deleted-vm.md)
+- [A deleted disk made commands wait for ever after a restore](bugs/controller/restore-deleted-disk-hangs-commands.md)
+- [After a restore, a rebuilt voter took itself for rolled back](bugs/controller/restore-discards-rebuilt-voter.md)
+- [A restored leader dropped the UEFI variables of a VM that had moved](bugs/controller/restore-drops-uefi-variables.md)
+- [A restore forgot `store confirm-empty`](bugs/controller/restore-forgets-confirm-empty.md)
+- [After a restore, a renamed host or a host of a `--no-reboot` wave got a VM during its hook](bugs/controller/restore-forgets-hook-without-mark.md)
+- [`disk recover` made a half-imported disk count as complete](bugs/controller/restore-forgets-interrupted-import.md)
+- [After a restore from before `disk recover`, the discarded replicas served old data](bugs/controller/restore-forgets-recovery.md)
+- [Admitting a replaced host killed its VMs](bugs/controller/restore-replaced-host-kills-vm.md)
+- [An export of one disk hid the user of another](bugs/controller/restore-shared-grant-counter-hides-user.md)
+- [A restored start ran a VM on two hosts](bugs/controller/restored-start-runs-vm-twice.md)
+- [A restored stop killed a later boot](bugs/controller/restored-stop-kills-later-boot.md)
+- [A stop never ended after a restore](bugs/controller/restored-stop-never-ends.md)
+- [A controller that resumed from a pause let a rolled-back one vote](bugs/controller/resumed-controller-admits-rollback.md)
+- ["Safe to reboot" cost the quorum after a reduction of the controllers](bugs/controller/retired-controllers-still-vote.md)
+- [A backup of rolled-back records replaced the good one](bugs/controller/rolled-back-controller-overwrites-backup.md)
+- [A rolled-back controller voted, and confirmed records were lost](bugs/controller/rolled-back-controller-votes.md)
+- [After a second restore, an old stop ends a later boot](bugs/controller/second-restore-applies-old-stop.md)
+- [A second restore killed a running VM](bugs/controller/second-restore-kills-running-vm.md)
+- [A fleet's segments exceeded what a leader can hold](bugs/controller/segments-exceed-the-leader.md)
+- [A rolled-back controller voted if the absent one was silent](bugs/controller/silent-controller-hides-rollback.md)
+- [A node could try a silent controller twice in a row](bugs/controller/silent-controller-is-tried-twice.md)
+- [Adding two controllers to a single one ended its quorum](bugs/controller/single-controller-grown-to-three.md)
+- [One controller with a slow disk prevented every election](bugs/controller/slow-disk-controller-blocks-election.md)
+- [A stalled handshake delayed a starting controller](bugs/controller/stalled-handshake-delays-controller.md)
+- [Stalled TLS handshakes delayed a controller's new connections](bugs/controller/stalled-handshakes-delay-api.md)
+- [A start made a pending stop succeed](bugs/controller/start-makes-pending-stop-succeed.md)
+- [A controller that waited for a peer named no cause](bugs/controller/starting-controller-names-no-cause.md)
+- [Two more stops of an auto-restart VM were confirmed without a mark](bugs/controller/stop-confirmed-without-mark.md)
+- [After a restore, a stop was confirmed by discarded replicas](bugs/controller/stop-marks-discarded-replicas.md)
+- [A stop returned before the replicas' positions were known](bugs/controller/stop-returns-before-final-positions.md)
+- [Store nodes refused the real leader after a stray controller](bugs/controller/store-refuses-leader-after-stray-controller.md)
+- [A superseded boot was migrated after a restore](bugs/controller/superseded-boot-migrates-after-restore.md)
+- [A superseded migration reported that the VM did not move](bugs/controller/superseded-move-reports-no-move.md)
+- [Full UEFI variable stores made every leader lose its term](bugs/controller/uefi-variables-stop-every-leader.md)
+- [Three fields of the records had no size limit](bugs/controller/unbounded-fields-stop-every-leader.md)
+- [An unfinished election under a joint configuration kept a VM from starting](bugs/controller/unfinished-election-blocks-survey.md)
+- [A guest's power-off was shown as stopped before a disk had its mark](bugs/controller/unmarked-power-off-shows-stopped.md)
+- [A stop without a store quorum was lost with the records](bugs/controller/unmarked-stop-restarts-vm.md)
+- [A command that reached only followers never ended](bugs/controller/unreachable-leader-hangs-command.md)
+- [A wiped controller answered from its records after an upgrade of its store nodes](bugs/controller/upgraded-stores-end-refusal-of-empty-records.md)
+- [A controller that waited for etcd's quorum hid a peer's rollback](bugs/controller/waiting-controller-hides-rollback.md)
+- [The warmup ended before the nodes had left a frozen controller](bugs/controller/warmup-ends-before-nodes-return.md)
+- [A wiped controller takes its removed identity](bugs/controller/wiped-controller-takes-removed-identity.md)
+- [During an upgrade, a wiped controller of 1396873 rejoined without a vote](bugs/controller/wiped-old-controller-stays-learner.md)
+
+## bugs/images
+
+- [An intact qcow2 file with leaked clusters is refused](bugs/images/amended-qcow2-is-refused.md)
+- [The import of a block device stored stale pages](bugs/images/block-device-import-reads-stale-cache.md)
+- [A completed import stayed incomplete after a restore](bugs/images/completed-import-stays-incomplete.md)
+- [An export of a half-imported disk replaced a good image](bugs/images/export-of-incomplete-disk-replaces-image.md)
+- [An image that changed during its import gave a corrupt disk](bugs/images/image-changed-during-import.md)
+- [An import returned before its third replicas had the data](bugs/images/import-returns-before-third-replica.md)
+- [An import that fits is refused](bugs/images/import-that-fits-is-refused.md)
+- [Two kinds of intact qcow2 files were refused as truncated](bugs/images/intact-qcow2-is-refused.md)
+- [An interrupted copy erased the mark of an incomplete disk](bugs/images/interrupted-copy-erases-incomplete-mark.md)
+- [An LZMA file or a VMDK descriptor was imported as a raw disk](bugs/images/lzma-file-is-imported-as-raw.md)
+- [An image that was written through a mapping gave a mixed disk](bugs/images/mapped-image-changes-during-import.md)
+- [An image that ended before its tables was imported as zeros](bugs/images/qcow2-without-l1-table-imports-zeros.md)
+- [The first file of a segmented DMG was imported with wrong data](bugs/images/segmented-dmg-is-imported.md)
+- [The zeros of an import filled the store](bugs/images/sparse-import-fills-store.md)
+- [A truncated fixed VHD was imported as a shorter raw disk](bugs/images/truncated-fixed-vhd-is-imported.md)
+- [A qcow2 file that lacked less than a cluster was imported with zeros](bugs/images/truncated-qcow2-is-imported.md)
+- [An import dropped the end of an intact VHD](bugs/images/vhd-import-drops-tail.md)
+- [A differencing VMDK was imported without its parent](bugs/images/virtualbox-snapshot-is-imported.md)
+- [A qcow2 image with a zeroed table was imported as zeros](bugs/images/zeroed-table-imports-zeros.md)
+
+## bugs/network
+
+- [A migrated guest was unreachable from its former host while that host's agent was down](bugs/network/moved-guest-unreachable-from-source-bridge.md)
+- [A network program that left a background process failed every start](bugs/network/network-program-with-child-fails.md)
+
+## bugs/qemu
+
+- [An agent that died at the start of the dirty log aborted QEMU](bugs/qemu/agent-death-at-log-start-aborts-qemu.md)
+- [An agent's crash lost console output](bugs/qemu/agent-restart-loses-console-output.md)
+- [A cancelled migration made a UEFI guest's next variable abort QEMU 7.2](bugs/qemu/cancel-leaves-uefi-flash-inactive.md)
+- [`vm console --follow` replaced valid characters](bugs/qemu/console-follow-corrupts-utf8.md)
+- [`vm console --follow` could skip the beginning of a new boot's output](bugs/qemu/console-follow-skips-new-boot.md)
+- [A console took a read error for the end of its input](bugs/qemu/console-ignores-read-error.md)
+- [Console input could hang a VM](bugs/qemu/console-input-hangs-vm.md)
+- [A guest that was adopted while suspended took no console input](bugs/qemu/console-input-refused-after-suspend.md)
+- [An agent restart made the guest receive console input twice](bugs/qemu/console-input-repeats-after-agent-restart.md)
+- [JSON output passed a guest's C1 controls to the terminal](bugs/qemu/console-json-passes-controls.md)
+- [Console output was lost at an agent restart with a full runtime directory](bugs/qemu/console-output-lost-in-full-directory.md)
+- [A repeated console request was typed into a new VM of the same name](bugs/qemu/console-request-reaches-recreated-vm.md)
+- [A repeated console request typed its input again after a migration](bugs/qemu/console-request-repeats-after-migration.md)
+- [A console command that timed out reported success for unsent input](bugs/qemu/console-timeout-drops-input.md)
+- [A guest took no console input while its host's runtime directory was full](bugs/qemu/full-host-refuses-console-input.md)
+- [A guest froze when its pre-copy stalled after the first round](bugs/qemu/guest-freezes-in-stalled-precopy.md)
+- [An idle guest with mostly zero memory rolled back in every migration to a busy host](bugs/qemu/idle-qemu-guest-rolls-back.md)
+- [A Linux guest with 16 disks pauses for 170 ms or more](bugs/qemu/many-disks-long-pause.md)
+- [A pause of 5 s was reported as 0.56 s](bugs/qemu/many-queues-long-pause.md)
+- [A drain paused a guest with 256 queues again and again](bugs/qemu/many-vcpus-drain-never-ends.md)
+- [A guest with a NIC that booted on QEMU 10.0.13 was paused in each failed move to 11.1](bugs/qemu/nic-guest-cannot-leave-qemu-10-0.md)
+- [A TCG guest that leaves a host of an earlier release can lose a write](bugs/qemu/old-source-misses-tcg-writes.md)
+- [The pause of a QEMU VM grows with its queues](bugs/qemu/pause-grows-with-queue-count.md)
+- [A paused QEMU reconnected without end after an agent restart](bugs/qemu/paused-qemu-reconnect-loop.md)
+- [QEMU before 9.1 aborts if dirty logging ends after a missed disconnect](bugs/qemu/qemu-aborts-after-missed-disconnect.md)
+- [A QEMU that died with its agent after Commit left the VM paused](bugs/qemu/qemu-dead-with-agent-leaves-vm-paused.md)
+- [With the usual descriptor limit, a QEMU VM with many queues never booted](bugs/qemu/qemu-descriptor-limit-hangs-boot.md)
+- [A confined QEMU could give itself real-time priority](bugs/qemu/qemu-takes-real-time-priority.md)
+- [A migrated guest with a NIC crashed QEMU at its next reboot](bugs/qemu/reboot-after-migration-kills-nic-guest.md)
+- [A BIOS guest that was once suspended could not power off](bugs/qemu/resumed-guest-cannot-power-off.md)
+- [A migration killed a guest that had a ring in ROM](bugs/qemu/ring-in-rom-aborts-qemu.md)
+- [QEMU 11.1 crashes when it saves a disconnected disk](bugs/qemu/save-without-agent.md)
+- [The destination probed the store inside a QEMU guest's pause](bugs/qemu/store-probe-inside-qemu-pause.md)
+- [The rollback killed a guest that had suspended during pre-copy](bugs/qemu/suspend-in-precopy-aborts-qemu.md)
+- [A guest that was once suspended to RAM ignored `vm stop`](bugs/qemu/suspended-guest-cannot-stop.md)
+- [QEMU 10.0 aborted the boot of a TCG guest](bugs/qemu/tcg-boot-aborts-on-10-0.md)
+- [A busy TCG guest pauses for longer than `--max-pause`](bugs/qemu/tcg-comparison-exceeds-max-pause.md)
+- [A TCG guest with one vCPU lost a kick](bugs/qemu/tcg-one-vcpu-loses-notification.md)
+- [TCG's padding stalls a guest at the start of a migration](bugs/qemu/tcg-padding-stall.md)
+- [A migration of a TCG guest lost stores to its memory](bugs/qemu/tcg-stale-page-on-11-1.md)
+- [The test guest's shell dropped the start of a command](bugs/qemu/test-shell-drops-partial-command.md)
+- [A guest that wrote a UEFI variable frequently had no variable saved](bugs/qemu/uefi-frequent-writer-never-saved.md)
+- [Completed writes of a UEFI variable are lost at a power loss](bugs/qemu/uefi-variable-lost-at-power-loss.md)
+- [An ended guest's UEFI variables were only in its agent's memory](bugs/qemu/uefi-variables-lost-in-agent-restart.md)
+- [A migration lost the UEFI variables that were written during pre-copy](bugs/qemu/uefi-variables-lost-in-precopy.md)
+- [A guest with UTF-16 text in its memory migrated at 64 KiB per round trip](bugs/qemu/utf16-memory-slows-precopy.md)
+- [A guest lost its panic device on a host of 58714f6](bugs/qemu/visit-to-old-host-removes-panic-device.md)
+- [A woken guest shut itself down](bugs/qemu/woken-guest-powers-off.md)
+- [The agent could suspend a guest that had just woken](bugs/qemu/woken-guest-suspended-again.md)
+
+## bugs/security
+
+- [A node was refused for 10 s after its clock stepped back](bugs/security/clock-step-refuses-node.md)
+- [Any host certificate can attract VMs](bugs/security/host-attracts-vms.md)
+- [A host is trusted for its capacity and its pool](bugs/security/host-declares-its-capacity.md)
+- [`pki issue` left the grant key in a host's credentials](bugs/security/issue-keeps-grant-key.md)
+- [One store node could make its peers rebuild everything](bugs/security/peer-forces-rebuilds.md)
+- [`pki init` replaced the keys of an authority](bugs/security/pki-init-overwrites-keys.md)
+- [`pki revoke` of a mistyped node succeeded](bugs/security/revocation-of-mistyped-node-succeeds.md)
+- [A confined VMM could read its agent's key](bugs/security/vmm-reads-node-key.md)
+
+## bugs/store
+
+- [`store abandon` of a node that runs without its mount ends no wait](bugs/store/abandon-of-unmounted-node-keeps-waiting.md)
+- [Without a spare node, `store abandon` did not end the wait for a damaged block](bugs/store/abandon-without-spare-keeps-waiting.md)
+- [Store nodes on btrfs exited at half of their capacity](bugs/store/btrfs-enospc-crash-loop.md)
+- [A replaced voter was forgotten while it was a connected learner](bugs/store/connected-learner-forgets-former-voter.md)
+- [A corrupt replay on one voter was never repaired](bugs/store/corrupt-replay-is-never-repaired.md)
+- [A store node exited at its descriptor limit](bugs/store/descriptor-limit-crashes-node.md)
+- [A discarded copy dropped its store positions](bugs/store/discarded-copy-drops-positions.md)
+- [Small discards filled the nodes](bugs/store/discards-stop-overwrites.md)
+- [A dropped election kept a segment from being rebalanced](bugs/store/dropped-election-blocks-rebalance.md)
+- [An empty directory counted as the search of a former replica](bugs/store/empty-former-replica-loses-block.md)
+- [An empty store node ended the wait for a recovery after a restore](bugs/store/empty-survivor-ends-restore-wait.md)
+- [A rebuild on the same node gave up that node's previous directory](bugs/store/empty-voter-loses-block.md)
+- [An eviction made `store remove` fail for some seconds](bugs/store/eviction-refuses-removal.md)
+- [A failover forgot that a store node was slow or flapping](bugs/store/failover-forgets-unhealthy-store.md)
+- [A new boot completed a flush before it had fenced the old one](bugs/store/flush-completes-before-fence.md)
+- [A log of four files on a full file system did not start](bugs/store/four-file-log-cannot-start.md)
+- [A full log may have no room for the checkpoint after a lost commit](bugs/store/full-log-cannot-checkpoint-after-loss.md)
+- [A full log that had lost its superblock could not start, or dropped intact commits](bugs/store/full-log-without-superblock.md)
+- [A nearly full node admitted eight writes a second](bugs/store/full-node-admits-eight-writes-a-second.md)
+- [Full voters stored the writes of one peer without their data](bugs/store/full-nodes-adopt-refused-writes.md)
+- [A guest with full queues of large reads never migrated over a slower link](bugs/store/full-read-queues-never-migrate.md)
+- [A full store stops the writes of every guest](bugs/store/full-store-stops-guests.md)
+- [After a power loss, full store nodes gave no replica away](bugs/store/full-unverified-replicas-serve-no-copy.md)
+- [Full voters were not replaced while a cold start waited for them](bugs/store/full-voters-are-never-replaced.md)
+- [A cut between a store node and the host of an idle guest did not show](bugs/store/idle-host-cut-is-healthy.md)
+- [An interrupted return of a data directory ended the wait for it](bugs/store/interrupted-return-forgets-former-voter.md)
+- [The controller deleted the only intact copy of a block](bugs/store/learner-gives-up-block.md)
+- [A learner gave up every block of a badly corrupt source at once](bugs/store/learner-skips-wait-for-intact-voter.md)
+- [A move waits for a connected node that was rolled back](bugs/store/learner-waits-for-connected-node.md)
+- [Repair of lost versions filled a store node](bugs/store/lost-versions-bypass-repair-limit.md)
+- [Merged positions counted as exact during an upgrade](bugs/store/merged-positions-count-as-exact.md)
+- [A migration hid a cut between a host and a store node](bugs/store/migration-hides-host-cut.md)
+- [A replay that exceeds the free space stalls its disk](bugs/store/migration-replay-fills-store.md)
+- [A rebuild waited for an old agent without saying so](bugs/store/old-agent-with-stopped-disk-blocks-rebuild.md)
+- [The wait for a former replica of release 1396873 named no remedy that worked](bugs/store/old-former-replica-blocks-removal.md)
+- [Unaligned zero ranges behind a waiting replay filled the store nodes](bugs/store/partial-zeroes-bypass-replay-bound.md)
+- [Positions lost by order or merge, and an interrupted import](bugs/store/positions-lost-by-order-or-merge.md)
+- [The promotion of a dead learner stalled a segment with two complete replicas](bugs/store/promotion-of-dead-learner-stalls-segment.md)
+- [A read waited for a dead node after read errors had ended](bugs/store/read-waits-for-dead-node-after-read-errors.md)
+- [A rebuild ended as healthy without most of its data](bugs/store/rebuild-ends-without-data.md)
+- [A rebuild onto a slow disk kept the whole difference in memory](bugs/store/rebuild-memory-is-unbounded.md)
+- [A recovery filled full nodes and never ended](bugs/store/recovery-fills-full-nodes.md)
+- [A disk did not recover on full nodes after a loss of power](bugs/store/recovery-on-nodes-without-a-free-file.md)
+- [A recovery's plan marked a disk as incomplete](bugs/store/recovery-plan-changes-import-state.md)
+- [A recovery after a restore reused a generation](bugs/store/recovery-reuses-generation.md)
+- [A migration stayed in progress while replicas refused its grant](bugs/store/registration-waits-for-unverified-voter.md)
+- [A removal counted the space of nodes that cannot take its replicas](bugs/store/removal-counts-unusable-space.md)
+- [`store remove` waited in a cluster without space](bugs/store/removal-from-full-cluster-hangs.md)
+- [`store remove` waited if no replica fitted on nodes below 82%](bugs/store/removal-without-space-still-waits.md)
+- [A replayed partial write was merged into a later write](bugs/store/replayed-partial-write-mixes-block.md)
+- [An owner with a stopped disk verifies no replica that joined after the stop](bugs/store/replica-joined-after-disk-stop-stays-unverified.md)
+- [A restart made a node forget its missing log files](bugs/store/restart-forgets-missing-blocks.md)
+- [Failed starts erased the evidence of a rollback](bugs/store/restart-loop-hides-rollback.md)
+- [A rolled-back node voted after one second](bugs/store/rolled-back-node-votes.md)
+- [A restart during the rebuild after a seal gap destroyed the only intact copy](bugs/store/seal-gap-loses-intact-copy.md)
+- [A peer's read error left a restarted replica unverified](bugs/store/segment-stays-below-three-voters.md)
+- [A short rollback and a lost host lost a completed write](bugs/store/short-rollback-loses-write.md)
+- [Two short sessions made replicas "unreachable from the disk's host"](bugs/store/short-sessions-report-unreachable-host.md)
+- [A source that is rolled back to before a joint version](bugs/store/source-rolled-back-before-joint-version.md)
+- [A start that was stopped before its guest ran made the disk's positions inexact](bugs/store/stopped-start-loses-exact-positions.md)
+- [`store remove` ignored disks without a record](bugs/store/store-remove-ignores-orphans.md)
+- [Transient read errors made a recovery overwrite intact blocks](bugs/store/transient-read-error-loses-blocks.md)
+- [Two damaged pages discarded an acknowledged commit](bugs/store/two-damaged-pages-lose-write.md)
+- [A move onto a node that accepted no connection never ended](bugs/store/unreachable-learner-is-never-abandoned.md)
+- [A replica that nothing could reach counted as healthy](bugs/store/unreachable-replica-is-healthy.md)
+- [An unreadable parity page kept a node from starting](bugs/store/unreadable-parity-page-blocks-start.md)
+- [A destination that had lost the store during pre-copy got the VM](bugs/store/vm-trapped-on-host-without-store.md)
+- [Overwrites behind a waiting replay filled the store nodes](bugs/store/waiting-replay-fills-store.md)
+- [A wipe during a removal by 58714f6 stalled a disk](bugs/store/wipe-during-old-removal-stalls-disk.md)
+
+## bugs/testing
+
+- [Both fleet benchmarks had stopped working](bugs/testing/fleet-benchmark-had-unsigned-segments.md)
+- [A mutation reported a snapshot that it had not taken](bugs/testing/mutation-reported-an-untaken-cut.md)
+- [The simulation reported a correct wait as a violation](bugs/testing/simulation-never-abandons-empty-snapshot.md)
+- [The race detector crashed in a test with virtual time](bugs/testing/synctest-crashes-race-detector.md)
+- [The test guest dropped its own replies](bugs/testing/test-guest-drops-replies.md)
+
+## bugs/waves
+
+- [After the abort of a restored wave, a host got a second hook beside its first](bugs/waves/aborted-restored-wave-allows-second-hook.md)
+- [Accepted old records resumed an aborted wave](bugs/waves/accepted-records-resume-old-wave.md)
+- [`wave acknowledge` returned a suspect to service](bugs/waves/acknowledge-clears-suspect.md)
+- [`wave acknowledge` left a renamed machine released](bugs/waves/acknowledgement-misses-new-name.md)
+- [A handoff at a barrier waits for a leader](bugs/waves/barrier-waits-for-a-leader.md)
+- [`host drain` waited for ever for a host that was confirmed down under an earlier leader](bugs/waves/confirmed-host-blocks-drain-after-failover.md)
+- [A retry ended an operator's cordon](bugs/waves/cordon-forgotten-by-retry.md)
+- [A crash replaced the acknowledgement of a patch](bugs/waves/crash-replaces-acknowledgement.md)
+- [A guest that had crashed halted a wave at each move](bugs/waves/crashed-guest-halts-wave.md)
+- [A deferred Hello counted as an absent node](bugs/waves/deferred-hello-halts-wave.md)
+- [`host drain` called an occupied host safe](bugs/waves/drain-reports-occupied-host-safe.md)
+- [A drain waited for a machine that could never be safe](bugs/waves/drain-waits-for-impossible-quorum.md)
+- [Two draining machines of one quorum were safe at once](bugs/waves/draining-hosts-both-safe.md)
+- [A new VM took a wave's reserved memory](bugs/waves/failover-frees-reservation.md)
+- [A failover hid a lost VM from its wave](bugs/waves/failover-hides-lost-vm.md)
+- [A failover to an earlier release dropped a wave's guards](bugs/waves/failover-to-old-leader-drops-wave-guards.md)
+- [The patch timeout killed a hook of a paused wave that had also halted](bugs/waves/halted-wave-kills-hook.md)
+- [No command ended the held copy of a deleted VM](bugs/waves/held-copy-of-deleted-vm-blocks-drain.md)
+- [`host remove` ended the release of a drained machine](bugs/waves/host-remove-ends-drain-release.md)
+- [`host remove` ended a host's cordon](bugs/waves/host-remove-ends-reboot-guard.md)
+- [`host remove` ended the release of a machine that was about to reboot](bugs/waves/host-remove-ends-store-release.md)
+- [`host remove` ended a release while a store node reconnected](bugs/waves/host-remove-ignores-reconnecting-node.md)
+- [`host remove` advised to power off a machine that was off](bugs/waves/host-remove-refused-after-failover.md)
+- [A store node stayed released after its reboot](bugs/waves/hostless-release-outlasts-reboot.md)
+- [A crash during a hook counted as its reboot](bugs/waves/late-reboot-after-crash.md)
+- [A reboot during a hook counted if the leader learned of it late](bugs/waves/late-reboot-flag-defeated.md)
+- [`store maintenance` accepted a node that was only cut off](bugs/waves/maintenance-accepts-cut-off-store.md)
+- [`store maintenance` skipped its check after a failover](bugs/waves/maintenance-unchecked-after-failover.md)
+- [A new disk was placed on two safe machines](bugs/waves/new-disk-on-safe-machines.md)
+- [A new host name ended the wait for an acknowledgement](bugs/waves/new-host-name-ends-acknowledgement-wait.md)
+- [A wave without reboots erased a drain's release](bugs/waves/no-reboot-wave-ends-release.md)
+- [The machines of two controllers of 58714f6 were both safe to reboot](bugs/waves/old-controllers-both-safe.md)
+- [An old leader ignored a wave's stages and late reboots](bugs/waves/old-leader-ignores-wave-guards.md)
+- [A wave patched two machines of a quorum of old store nodes](bugs/waves/old-store-nodes-both-safe.md)
+- [The patch timeout killed a hook of a paused wave](bugs/waves/paused-wave-kills-hook.md)
+- [A deleted VM emptied a host's probe](bugs/waves/probe-skipped-for-deleted-vm.md)
+- [Two cordoned machines of one quorum were safe at once](bugs/waves/queued-hosts-both-safe.md)
+- [`disk recover` put a quorum on nodes that were safe to stop](bugs/waves/recovery-uses-released-machines.md)
+- [A reinstalled machine had no quorum check](bugs/waves/reinstalled-machine-defeats-quorum-check.md)
+- [A host with large labels was refused during its hook](bugs/waves/release-mark-exceeds-hello-limit.md)
+- [A machine took VMs during its patch, under a reused name or after the removal of its own](bugs/waves/removed-name-ends-patch-guard.md)
+- [A machine that was renamed during its hook could be uncordoned, or get a second hook](bugs/waves/renamed-machine-is-uncordoned-during-hook.md)
+- [A machine that was renamed during its hook no longer counted as released](bugs/waves/renamed-machine-loses-release.md)
+- [A repeated claim took further hosts](bugs/waves/repeated-claim-takes-more-hosts.md)
+- [After a restore from before a wave, a host got a VM while its hook ran](bugs/waves/restore-forgets-later-wave.md)
+- [A restore cordoned hosts that no wave had reported safe](bugs/waves/restore-releases-hosts-that-were-never-safe.md)
+- [After a restore, a second machine of a quorum was safe while the agent of the first was down](bugs/waves/restore-with-absent-agent-releases-second-machine.md)
+- [A restored confirmation called an occupied host safe](bugs/waves/restored-confirmation-calls-host-safe.md)
+- [After a restore, a reboot during a hook allowed VMs or a second hook](bugs/waves/restored-mark-ends-at-first-reboot.md)
+- [A restored wave listed an occupied host as safe](bugs/waves/restored-wave-lists-occupied-host-safe.md)
+- [A wave waited for a controller that had been removed](bugs/waves/retired-controller-fails-wave.md)
+- [A retry ran the hook of a removed host](bugs/waves/retry-runs-hook-for-removed-host.md)
+- [A rollout ignored the crash of a host of an earlier wave](bugs/waves/rollout-ignores-crashed-host.md)
+- [A host was safe before its VMMs had exited](bugs/waves/safe-before-vmm-exit.md)
+- [A host that was powered off as safe to reboot blocked cold starts](bugs/waves/safe-host-blocks-cold-starts.md)
+- [Two safe hosts withdrew each other](bugs/waves/safe-hosts-block-each-other.md)
+- [A second hook started before the first hook's reboot](bugs/waves/second-hook-before-reboot.md)
+- [A hook held up other hosts with the same machine id](bugs/waves/shared-machine-id-blocks-other-hosts.md)
+- [A wave of one stage skipped its canary if the sample VM was migrating or stopped](bugs/waves/single-stage-skips-canary.md)
+- [A wave of one stage succeeded although no VM had run on its patch](bugs/waves/single-stage-succeeds-untested.md)
+- [A wave over a store node kept an upgrade from ending](bugs/waves/store-wave-leaves-phantom-host.md)
+- [A machine's new host took VMs before the patch's reboot](bugs/waves/successor-forgets-ordered-reboot.md)
+- [Surveys stalled a large wave](bugs/waves/surveys-stall-a-large-wave.md)
+- [An unreported stall escaped the I/O stall budget](bugs/waves/unreported-stall-escapes-budget.md)
+- [Slow storage counted against the migration of a VM without a baseline](bugs/waves/vm-without-baseline-is-charged-for-slow-storage.md)
+- [A wave accepted a store node without its file system](bugs/waves/wave-accepts-store-without-mount.md)
+- [`wave plan` is inexact](bugs/waves/wave-plan-is-inexact.md)
+- [A disconnected host was listed as safe](bugs/waves/withdrawn-host-listed-safe.md)
+
+## decisions
+
+- [The viewer role and the audit log](decisions/access.md)
+- [Replacing an agent](decisions/agent-replacement.md)
+- [Backup and restore of the controllers](decisions/backup-and-restore.md)
+- [How the benchmark injects faults and judges them](decisions/benchmark-faults.md)
+- [Making the benchmark measure and judge the product](decisions/benchmark-fidelity.md)
+- [What the benchmark-only code was worth](decisions/benchmark-honesty.md)
+- [Cells](decisions/cells.md)
+- [Compatibility, and VMMs that are refused](decisions/compatibility.md)
+- [Completion forwarding](decisions/completion-forwarding.md)
+- [The completion gate](decisions/completion-gate.md)
+- [Adopting VMs after a restore of etcd](decisions/controller-adoption.md)
+- [The controller's decisions: one level-triggered core](decisions/controller-core.md)
+- [Leadership, commits and failover](decisions/controller-failover.md)
+- [Segment sizes and membership changes](decisions/controller-membership.md)
+- [When to pause, and how to throttle](decisions/convergence.md)
+- [Saving records, and checking it](decisions/core-invariants.md)
+- [A damaged VM record](decisions/damaged-records.md)
+- [Design review](decisions/design-review.md)
+- [Growing, limiting and attaching disks online](decisions/disk-changes.md)
+- [Importing and exporting disks](decisions/disk-images.md)
+- [The store on a real disk](decisions/disk-path.md)
+- [Where compaction puts live pages](decisions/engine-compaction.md)
+- [A log with checkpoints inside it](decisions/engine-log.md)
+- [The role of an etcd peer](decisions/etcd-trust-anchor.md)
+- [Sharing queues among disks](decisions/fairness.md)
+- [A host must prove the position that it remembers](decisions/forged-rollback-evidence.md)
+- [Frame forwarding](decisions/frame-forwarding.md)
+- [A VMM that does not answer](decisions/frozen-vmm.md)
+- [One survey per disk and generation](decisions/grants-per-generation.md)
+- [What a guest can cost its agent](decisions/guest-budgets.md)
+- [Console input, UEFI variables and cloud-init data](decisions/guest-console.md)
+- [The stand-in's share of the pause](decisions/guest-pause-path.md)
+- [What the stand-in keeps, and where](decisions/guest-state.md)
+- [The model of the handoff, and the hole that it found](decisions/handoff-model.md)
+- [The handoff's messages and records](decisions/handoff-protocol.md)
+- [Checking 100 million requests](decisions/history-checker.md)
+- [How a history reaches its file](decisions/history-format.md)
+- [Idle links](decisions/idle-links.md)
+- [The in-flight log and what counts as a reset](decisions/inflight-log.md)
+- [Limits of guests that remain](decisions/inherent-guest-limits.md)
+- [CPU time and throughput of the I/O path](decisions/io-path.md)
+- [Linux under KVM, in emulated hosts](decisions/kvm-test-hosts.md)
+- [A corrupt last commit is not a torn one](decisions/last-commit.md)
+- [VMs that libvirt owns](decisions/libvirt.md)
+- [Selecting a link's version](decisions/link-negotiation.md)
+- [Leaving nothing running](decisions/localcluster.md)
+- [Damaged metadata in the log](decisions/log-damage.md)
+- [Lost packets that cost 200 ms](decisions/lost-packets.md)
+- [Memory over several connections, into huge pages](decisions/memory-transfer.md)
+- [Where the metrics come from](decisions/metrics.md)
+- [Mixed releases and separate programs](decisions/mixed-releases.md)
+- [Checking the guests' networks](decisions/network-checks.md)
+- [Long pauses over a network](decisions/network-pauses.md)
+- [One identity, one process](decisions/node-identity.md)
+- [Notices before a move](decisions/notices.md)
+- [One agent for the daemon and the simulation](decisions/one-agent.md)
+- [Overlap order and sub-block writes](decisions/overlap-order.md)
+- [One pacer per host](decisions/pacer.md)
+- [An index in pages on the disk](decisions/paged-index.md)
+- [Getting CPU time for a pause](decisions/pause-priority.md)
+- [Placement by compatibility](decisions/placement-by-compatibility.md)
+- [A host's positions outlive its VM](decisions/positions-across-a-stop.md)
+- [Stalls of a whole host](decisions/priority-inversion.md)
+- [QEMU's pause with many disks, queues and vCPUs](decisions/qemu-device-pause.md)
+- [A guest's machine across QEMU versions](decisions/qemu-machine.md)
+- [QEMU names the dirty pages, and the agents copy them](decisions/qemu-multifd.md)
+- [Real-time priority for QEMU's pause](decisions/qemu-priority.md)
+- [Adopting a QEMU that has missed the disconnect](decisions/qemu-reconnect.md)
+- [Who stops a QEMU guest](decisions/qemu-switchover.md)
+- [A helper process throttles QEMU's vCPUs](decisions/qemu-throttle.md)
+- [How many replicas a read asks](decisions/read-quorum.md)
+- [Reboot permits, approval and revocation](decisions/reboot-permits.md)
+- [Reconnecting to overloaded controllers](decisions/reconnect-backoff.md)
+- [Saving a record on an exhausted host](decisions/record-space.md)
+- [Zero ranges and lost blocks in a recovery](decisions/recovery-rewrites.md)
+- [Repair on a 30 TB node](decisions/repair-at-scale.md)
+- [Resending carried writes, or asking which have landed](decisions/replay-or-ask.md)
+- [The controller's side of changing a segment's members](decisions/replica-groups.md)
+- [Who uses a disk after a restore](decisions/restored-grants.md)
+- [The retired member as a source of a rebuild](decisions/retired-source.md)
+- [Revoking certificates](decisions/revocation.md)
+- [Sessions for stopped disks, and a reserve for recovery](decisions/sessions-and-recovery-reserve.md)
+- [Shared replica groups, copysets and rebalancing](decisions/shared-groups.md)
+- [Simulating changes of membership](decisions/simulated-membership.md)
+- [One simulation of the whole system](decisions/simulation.md)
+- [Reads over slow storage](decisions/slow-reads.md)
+- [Snapshots as layers of the index](decisions/snapshots.md)
+- [The log against Pebble](decisions/storage-engine.md)
+- [Queues of the store daemon](decisions/store-daemon.md)
+- [Learners on the store nodes](decisions/store-learners.md)
+- [Repair, rebuild and rollback detection](decisions/store-repair.md)
+- [Store requests: any order, one round trip](decisions/store-requests.md)
+- [Seals of constant size](decisions/store-seals.md)
+- [Space on a store node](decisions/store-space.md)
+- [The full storm on separate machines](decisions/storm-on-separate-machines.md)
+- [Striped disks](decisions/stripes.md)
+- [Stale pages of emulated guests on an overloaded host](decisions/tcg-stale-pages.md)
+- [Reporting the time without an agent](decisions/time-without-an-agent.md)
+- [TLS transport, link faults and store links](decisions/transport.md)
+- [Keeping a VM's state true](decisions/true-vm-states.md)
+- [UEFI variables are on the store](decisions/uefi-variables-on-the-store.md)
+- [A VMM that dies around Commit](decisions/undo-commit.md)
+- [Drafts of the redesign](decisions/unfinished-drafts.md)
+- [Two losses that no code can prevent](decisions/unrecoverable-losses.md)
+- [The unreleased work in 047c572](decisions/unreleased-work.md)
+- [The vhost-user back end](decisions/vhost-user-backend.md)
+- [Confining a VMM](decisions/vmm-confinement.md)
+- [Which delays count against a wave](decisions/wave-delays.md)
+- [A wave is a drain with a policy](decisions/wave-scheduler.md)
+- [A wave widens in stages](decisions/wave-stages.md)
+- [Witnessed records](decisions/witnessed-records.md)
+- [The order of a host's work in a storm](decisions/work-order.md)
+
+## details
+
+- [The agent and the handoff: detailed rules](details/agent.md)
+- [The benchmark: detailed rules](details/benchmark.md)
+- [The controller: detailed rules](details/controller.md)
+- [The engine: detailed rules](details/engine.md)
+- [Failures during a handoff: detailed rules](details/failures.md)
+- [The history checker and its figures: detailed rules](details/history.md)
+- [Networks: detailed rules](details/network.md)
+- [QEMU guests: detailed rules](details/qemu.md)
+- [Replica groups: detailed rules](details/replica-groups.md)
+- [Security: detailed rules](details/security.md)
+- [The simulation: detailed rules](details/simulation.md)
+- [The stand-in guest: detailed rules](details/stand-in.md)
+- [The store protocol: detailed rules](details/store.md)
+- [The disk device: detailed rules](details/virtio.md)
+- [Waves: detailed rules](details/waves.md)
+
+## measurements
+
+- [The baseline](measurements/baseline.md)
+- [The benchmark across machines](measurements/benchmark-machines.md)
+- [What became of the known issues of release e5a5bb6](measurements/closed-known-issues.md)
+- [Flat memory over a long wave](measurements/controller-memory.md)
+- [What the fixes cost](measurements/cost-of-the-fixes.md)
+- [What the fixes of release 0.3.0 cost](measurements/costs-of-0.3.0.md)
+- [The first steps for line rate and storms](measurements/first-speed-steps.md)
+- [The control plane at 40,000 hosts](measurements/fleet-scale.md)
+- [The controllers with the real fleet's disks](measurements/full-fleet.md)
+- [Measuring a migration's I/O stall in production](measurements/io-stall.md)
+- [Checks that were loosened for busy machines](measurements/loosened-checks.md)
+- [The promise audit](measurements/promise-audit.md)
+- [Published figures: the fleet benchmark and 45,000 handoffs](measurements/published-fleet.md)
+- [Published figures: one machine](measurements/published-one-machine.md)
+- [Published figures: Linux guests](measurements/published-real-guests.md)
+- [Published figures: separate machines](measurements/published-separate-machines.md)
+- [Published figures: the store](measurements/published-store.md)
+- [Published figures: the sweep of depth, latency and block size](measurements/published-sweep.md)
+- [Published figures: test tools and the disk device](measurements/published-test-tools.md)
+- [QEMU's downtime](measurements/qemu-downtime.md)
+- [Measuring real guests from outside](measurements/real-guest-benchmark.md)
+- [Two leads on missing store positions](measurements/refuted-leads-on-store-positions.md)
+- [The regression scripts, the audits and the long simulation](measurements/regression-scripts.md)
+- [Runs on separate machines](measurements/separate-machines.md)
+- [Tests failed under the race detector on a slow machine](measurements/tests-on-a-slow-machine.md)
+- [Where the time goes](measurements/time-breakdown.md)
+- [Three leads in verification and repair](measurements/verification-leads.md)
+- [Leads about waves and VMs that needed no change](measurements/wave-leads.md)
