@@ -17,7 +17,7 @@ An open attempt's state, result and hold decide when it ends, so they are writte
 
 **Predicates and views.** A second static test follows the call graph from each function whose name starts with `is`, `has`, `can`, `get`, `find`, `list`, `describe`, `explain` or the like. It fails if one reaches a write, a command, a work queue or a timer. It found six, among them `getOwner`, which could create a host's record, and `shouldAbandonMove`, which armed a timer. It does not see assignments to fields outside the records.
 
-**Text in decisions.** Three comparisons remain, because another program fixes the text: `nodepb.AgentRestartReason`, a constant of e5a5bb6's protocol and records; the prefix that `upgrade.go` converts; and two untyped errors and a log line of the embedded etcd.
+**Text in decisions.** Decisions read fields. A text is compared only where another program fixes it. Two `upgrade.go` files convert the reasons of earlier releases into `is_dropped_by_restart` and `stop_failure`. The embedded etcd has two untyped errors and a log line, and QEMU has only its output.
 
 **Wrong guess.** A 3 ms delay in a synchronized drain was blamed on that write. Its cause was saving the barrier's time, since commands wait behind writes. That field stays unsaved.
 

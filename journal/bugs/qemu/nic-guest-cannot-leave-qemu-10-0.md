@@ -8,6 +8,6 @@
 
 **Still open.** The move itself. QEMU 11.1.5 can enlarge those rings only for `virtio-mmio`, so the VM needs `vm stop` and `vm start`, or a host that still has 10.0.
 
-**Also open,** as `nic-reset-in-precopy-rolls-back`, from a tester's (a model's) soak. A guest that came to 10.0 with small rings passes the check, and a reset during pre-copy enlarges them. That attempt rolls back, and the next is refused (`TestNICRingsThatGrowInPrecopyAreRefusedBeforeThePause`). A later check would only narrow this, since the reset can be the guest's last instruction. Refusing by the source's version would trap guests that can move.
+**Unfixable,** once listed as `nic-reset-in-precopy-rolls-back`, from a tester's (a model's) soak. A guest that came to 10.0 with small rings passes the check, and a reset during pre-copy enlarges them. That attempt rolls back, and the next is refused (`TestNICRingsThatGrowInPrecopyCauseOneRollbackAndThenARefusal`). A later check would only narrow this, since the reset can be the guest's last instruction. Refusing by the source's version would trap guests that can move.
 
 **Test.** `TestNICRingsThatQEMUCannotLoadAreRefusedBeforeThePause`.

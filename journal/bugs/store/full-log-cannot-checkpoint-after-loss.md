@@ -10,3 +10,5 @@ Adding the size of one more checkpoint to each reserve took the failures from 13
 earlier release has filled lacks those files, so after the upgrade it could refuse the fences and discards that free its space. A fix must raise the reserves of each log only once it has had that many free files.
 
 **Test.** `TestFullLogCompletesCheckpointAfterLostCommit` in `internal/store/engine` is expected to fail, and requires that more space ends the state.
+
+`TestAnyDamageIsAdmittedAndYieldsNoWrongData` meets the same state in 2 of its first 3,000 seeds, 384 and 1803. In both, less than one log file is free and the loss has no checkpoint. With more space, both pass every check.
