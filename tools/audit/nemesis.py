@@ -1,5 +1,6 @@
 """Unsynchronized workers that inject faults while others operate the disks. The seed fixes their choices, not the timing."""
 
+import re
 import subprocess
 import time
 from collections import Counter
@@ -18,6 +19,7 @@ from session import CONTROLLERS, HOSTS, Session
 DURATION_S = 75
 ADDED_STORE_COUNT = 2
 LOSS_RULES = "table inet audit {{ chain input {{ type filter hook input priority 0; numgen random mod 100 < {} drop; }}; }}"
+ABANDON_PROBLEM = re.compile(r"has restarted and waits for (store-\d+),.*; \1 has lost its replica")
 
 # A worker repeats its action, with exponential intervals of this mean in seconds.
 Worker = tuple[Callable[[Random], object], float]
@@ -32,6 +34,7 @@ class NemesisSession(Session):
         super().__init__(binary, directory, seed)
         self.event_counts: Counter[str] = Counter()
         self.added_stores = [f"store-{self.store_count + index}" for index in range(ADDED_STORE_COUNT)]
+        self.rebuilt_wipe_count = 0
         self.initial_disks: list[str] = []
         self.disk_sizes: dict[str, int] = {}
 
@@ -52,7 +55,8 @@ class NemesisSession(Session):
             (self.replace_agent, 3),
             (self.drop_packets, 6),
             (self.limit_disk, 3),
-            (self.wipe_store, 25),
+            (self.wipe_store, 15),
+            (lambda _: self.inspect_disks(), 1),
             (lambda random: self.interrupt_node(random, HOSTS), 5),
             (lambda random: self.interrupt_node(random, self.stores), 8),
             (lambda random: self.interrupt_node(random, CONTROLLERS), 10),
@@ -62,6 +66,7 @@ class NemesisSession(Session):
             results = [pool.submit(_repeat_action, worker, Random(self.random.random()), deadline) for worker in workers]
         for result in results:
             result.result()
+        wait_until("no segment is degraded", self.inspect_disks)
         self.wait_for_replicas()
         self.event_counts["rebalanced replica"] = self.count_rebalanced_replicas()
         for event in ["migration", "replacement", "rebalanced replica", *required_events]:
@@ -116,13 +121,26 @@ class NemesisSession(Session):
         self.event_counts["kill or freeze"] += 1
 
     def wipe_store(self, random: Random) -> None:
-        """Only while every segment has three voters, since two lost replicas may lose data."""
-        self.wait_for_replicas()
+        """Two lost replicas may lose data, so it does nothing until the previous wipe's rebuild has ended."""
+        if self.rebuilt_wipe_count < self.event_counts["wipe"]:
+            return
         with self.lock_node(random, self.stores) as store:
             incarnation = self.cluster.get_store(store)["incarnation"]
             self.cluster.wipe_store(store)
             wait_until(f"{store} has a new incarnation", lambda: self.cluster.get_store(store)["incarnation"] != incarnation)
         self.event_counts["wipe"] += 1
+
+    def inspect_disks(self) -> bool:
+        """Follows the runbook for a restarted voter that waits for a wiped one. Returns whether no segment is degraded."""
+        wipe_count, disks = self.event_counts["wipe"], self.retry_command("disk list")
+        for disk in disks:
+            if match := ABANDON_PROBLEM.search(disk["problem"]):
+                self.retry_command(f"store abandon {match[1]}")
+                self.event_counts["store abandon"] += 1
+        is_healthy = not any(disk["degraded_segment_count"] for disk in disks)
+        if is_healthy:
+            self.rebuilt_wipe_count = wipe_count
+        return is_healthy
 
     def replace_agent(self, random: Random) -> None:
         def kill_agent(old: Process, new: Process) -> None:
