@@ -257,3 +257,70 @@ Later runs on overloaded machines did find [stale pages on 7.2](../decisions/tcg
 At `8dca126` the 16 stages that judge no timing passed, on machines of 8 cores. `paced-wipe` failed on such a machine: it filled the 16 GiB of
 tmpfs, which damaged its history, and requests passed 200 ms. At `38588f9` on 32 idle cores all four `paced` stages passed. Their longest requests took
 78 (removal), 74 (wipe), 50 (kill) and 74 ms (pause).
+
+## The audit of release 0.4.0
+
+A model that wrote none of the product did this audit. It changed two lines of the product's tree outside `tools/audit`, which the findings name.
+
+### The promises
+
+The earlier list has 193 promises of the brief and of release 0.2.0's documents, from P1 to O14. They stand, except as the second table says.
+The first table continues its ids with what today's documents add. **Stage** is one of `tools/audit/run`. **Trial** is a use of the commands or the API on a local cluster, made once.
+**Scripts** are the [regression scripts](regression-scripts.md). **Authors** means that only the tests of those who wrote the code check it.
+
+| Id | Promise | Source in docs/ | Checked by |
+|---|---|---|---|
+| D1 | A snapshot is what a power loss at one instant of its command would have left on all of the VM's disks, with every write that completed before the command. | disks.md | Stages `disks`, `linux` |
+| D2 | A snapshot reads the same until it is deleted, through overwrites, growth, migrations, rebuilds, rebalances and the deletion of other snapshots. | disks.md | Stage `disks` |
+| D3 | A full export equals its snapshot. An incremental one with its chain does too, needs only the base's manifest, and `qemu-img` reads it. | disks.md | Stage `disks`; trial with discards, partial blocks, growth, a new import and a restore of the controllers |
+| D4 | `disk restore` verifies the whole chain before it creates the disk. | disks.md | Trial: a changed byte, a truncated file, an empty manifest |
+| D5 | A clone equals its snapshot, outlasts its command, its store node and the leader, and is cancelled by the deletion of its disk. No VM can use it until then. | disks.md | Stage `disks`; trial |
+| D6 | A disk has at most 32 snapshots, and cannot be deleted while it has one. A creation fails on a node that is 80% full, during an import, and after 30 s without a quorum. | disks.md | Trial |
+| D7 | `disk recover` discards the snapshots, and the next export must be full. After a restore of the controllers, later snapshots are `unknown-ID`. An incremental export supports 8 TiB. | disks.md | Trial |
+| D8 | `disk resize` returns once the guest has the size. A disk never shrinks, also after a restore of the controllers, and its new blocks are zeros. | disks.md | Stages `disks`, `linux`; trial |
+| D9 | A limit counts reads and writes together, holds across migrations and boots, and `0` removes it. | disks.md | Trial for the rates; both stages change limits under faults |
+| D10 | A running QEMU VM gets and loses a disk by hot-plug, with the disk's completed writes. | disks.md | Stage `linux`; trial with 16 disks |
+| D11 | A disk that the guest does not release leaves at the next boot at the latest. | disks.md | Authors |
+| H28 | A replacement of an agent keeps the guests, their pending requests and P1 to P4, also if either agent dies during it. | upgrade.md | Stages `disks`, `linux` |
+| H29 | A new agent with invalid settings or credentials, or that cannot reach what the old one can, leaves the old one serving. | upgrade.md | Authors |
+| H30 | Packet loss costs only time, and the loss of Commit and its first retransmission keeps the pause under 100 ms. | guarantees.md | Stages `disks`, `linux`; scripts |
+| H31 | A throttled guest is stopped for a share of every 15 ms, within `--max-throttle`. An attempt whose estimated pause exceeds 100 ms and `--max-pause` is refused. | vms.md | Scripts |
+| S24 | A new store node takes its share of the replicas, and no promise is suspended meanwhile. | operations.md | Stages `disks`, `linux` |
+| S25 | On full nodes, reads, exports and migrations continue, and the deletion of snapshots lets writes continue. | operations.md | Trial; scripts |
+| C17 | A rollback or restore of the controllers closes the records until a confirmation, and no VM then starts or stops by an old record. | guarantees.md, operations.md | Scripts; the seeded nemesis |
+| C18 | With three controllers, the failure or empty return of one node needs no operator. | guarantees.md | Every session counts its confirmations |
+| W26 | A node that appears during a patch counts as down until that patch cannot reboot it. Only a boot after the hook's end counts. | waves.md | Scripts |
+| W27 | A notice hook runs before each move, which waits for it and for `--notice-period`, whatever its status. | waves.md | Trial, without a failover |
+| W28 | Dropped frames and throttling count against `--pause-budget`, and delayed requests against `--io-stall-budget`. Reports select VMs by label. | waves.md, monitoring.md | Authors; trial for the labels |
+| W29 | A wave places a VM only where its virtual hardware can run, so hosts of one pool may differ. | waves.md | Scripts |
+| V20 | A completed write of a UEFI variable survives a power loss. | vms.md | Scripts |
+| V21 | No host runs a guest under TCG or on QEMU before 9.0 without `--allow-unsafe-vmms`. | vms.md | Authors |
+| V22 | A destination with too few address bits, another CPU family or a TSC that it cannot scale refuses before the pause. | vms.md | Authors |
+| N9 | No guest boots on or moves to a broken network, or one with a smaller MTU. A patch that breaks a network fails its host. A tap rejoins a recreated bridge. | network.md | Scripts; authors for the MTU |
+| B1 | P1 to P4 hold for a domain that libvirt owns, except in three listed cases, and `virsh migrate --live` carries its requests. | libvirt.md | Authors |
+| B2 | A saved image is refused once its disks have been granted again, and a host with a running domain is never safe to reboot. | libvirt.md | Authors |
+| A15 | A repeated `request_id` has no second effect for the new calls either, and bad sizes, names and queue counts are refused with the field's name. | api.md | Trial |
+| X18 | A viewer can change nothing, and gets no disk data or backup. Each such call is in the audit log, also if it is refused. | security.md | Trial |
+| X19 | A revoked certificate is refused within about 2 s, also after a restore. | security.md | Trial, for a viewer |
+| X20 | A host that changes its pool, failure domain or capacity is cordoned until `host approve`. | security.md | Trial, for the pool |
+
+| Earlier promise | Now |
+|---|---|
+| S17, the store serves after a full restart with one member down | A restarted voter waits for both peers if its disk's last user left no state, until `store abandon`. |
+| C13 and C14, corrections after a restore | They begin only after `cluster reconcile --confirm`. A VM whose fate the records lack is `unknown`, and needs `vm start`. |
+| V6 and V13 | QEMU 7.2 and TCG are unsafe VMMs. UEFI variables are on a disk (V20). |
+| W18 and W19, reboots during a hook | W26 replaces them. |
+| U1 to U5, U7 and U8 | The upgrade is from 0.3.0, with the controllers first. There are three packages, and later format versions. |
+
+### The new stages
+
+`cluster up` can neither add a node nor replace an agent, so `disks` and `linux` start their own daemons, in their own network and PID namespaces.
+Unsynchronized workers run for 75 s. They migrate VMs, replace agents and kill one of the two in 30% of the replacements, kill or freeze nodes of each role,
+wipe store nodes, drop 1, 3 or 10% of all packets, and change limits. Two empty store nodes join first, so a rebalance runs throughout. A stage fails unless each new operation has succeeded at least once.
+
+- **`disks`** also cuts hosts' power and reboots VMs, and grows, snapshots, clones, backs up and restores the stand-ins' disks. The checker regenerates each block of a snapshot's first export from its stamp.
+  It then requires one instant inside the command, for both disks of the VM, that follows the start of each write in the snapshot and precedes each write that replaced one. Every later export, clone and restored chain must equal that first export.
+- **`linux`** runs two guests with the verifier of `test/qemu`. Its threads move in step, so a snapshot must have adjacent passes, and at least the pass that the console showed before.
+  A striped disk moves between the guests by hot-plug, and grows each time. Each guest must find the other's counter on it, and must read back a write to its new last block.
+
+A stand-in keeps using its disk's first size, so only Linux writes to a grown range. No stage loses packets at the network's edge, or has libvirt or a NIC.
