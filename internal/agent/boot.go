@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/platform/atomicfile"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -30,7 +31,7 @@ func (r *runtimeDirectory) loadBootID() (err error) {
 		return err
 	}
 	r.bootID = rand.Uint64() | 1
-	return replaceFile(filepath.Join(r.path, "boot"), fmt.Appendf(nil, bootFileFormat, RuntimeFormatVersion, r.bootID))
+	return atomicfile.ReplaceWithoutSync(filepath.Join(r.path, "boot"), fmt.Appendf(nil, bootFileFormat, RuntimeFormatVersion, r.bootID))
 }
 
 // raiseFormatVersion keeps earlier agents out. It overwrites the file in place, which needs no free space.
@@ -78,7 +79,7 @@ func (r *runtimeDirectory) claim(hostName string, directory *syscall.Stat_t) err
 	path := filepath.Join(r.path, "owner")
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return replaceFile(path, fmt.Appendf(nil, ownerFileFormat, hostName, location))
+		return atomicfile.ReplaceWithoutSync(path, fmt.Appendf(nil, ownerFileFormat, hostName, location))
 	} else if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"drainless/internal/handoff"
+	"drainless/internal/platform/atomicfile"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
@@ -44,7 +45,7 @@ type heldCopy struct {
 func (a *agent) recoverDamagedVM(vmID uint64, grantNumbers []uint32, damage error) error {
 	path := a.runtime.getRecordPath(vmID)
 	if err := os.Rename(path, path+damagedSuffix); errors.Is(err, fs.ErrNotExist) {
-		if err := replaceFile(path+damagedSuffix, nil); err != nil {
+		if err := atomicfile.ReplaceWithoutSync(path+damagedSuffix, nil); err != nil {
 			return err
 		}
 	} else if err != nil {

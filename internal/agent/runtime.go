@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"drainless/internal/platform/atomicfile"
 	"drainless/internal/platform/filelock"
 
 	"golang.org/x/sys/unix"
@@ -36,7 +37,7 @@ import (
 // In version 2 an assignment can have a disk's bridge slot and limits, or a VM of libvirt.
 const RuntimeFormatVersion = 2
 
-const temporarySuffix = ".new"
+const temporarySuffix = atomicfile.TemporarySuffix
 
 // runtimeDirectory is the state that survives a crash of the agent.
 type runtimeDirectory struct {
@@ -146,13 +147,5 @@ func saveMessage(path string, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(path, contents)
-}
-
-// replaceFile writes path so that a crash leaves its old or its new contents.
-func replaceFile(path string, contents []byte) error {
-	if err := os.WriteFile(path+temporarySuffix, contents, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+temporarySuffix, path)
+	return atomicfile.ReplaceWithoutSync(path, contents)
 }

@@ -30,6 +30,18 @@ func ReplaceDurably(path string, write func(*os.File) error) error {
 	return SyncPath(filepath.Dir(path))
 }
 
+// TemporarySuffix follows the path in the name of the temporary file of ReplaceWithoutSync.
+const TemporarySuffix = ".new"
+
+// ReplaceWithoutSync survives only a crash of the process. Its temporary file has a fixed name, so that
+// repeated crashes leave at most one behind. Calls for one path must not overlap.
+func ReplaceWithoutSync(path string, contents []byte) error {
+	if err := os.WriteFile(path+TemporarySuffix, contents, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+TemporarySuffix, path)
+}
+
 // WriteBytes returns the write function of a file whose contents are in memory.
 func WriteBytes(contents []byte) func(*os.File) error {
 	return func(file *os.File) error {

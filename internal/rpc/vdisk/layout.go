@@ -3,6 +3,8 @@ package vdisk
 import (
 	"fmt"
 	"iter"
+
+	"drainless/internal/platform/intmath"
 )
 
 // StripeBytes is the stripe unit of a new disk. A read or write spans at most two.
@@ -25,8 +27,6 @@ type SegmentRange struct {
 	FirstBlock, BlockCount uint64
 }
 
-func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
-
 // GetGrownLayout is GetLayout with the current size of the disk.
 func (c *SegmentConfig) GetGrownLayout() Layout {
 	layout := c.GetLayout()
@@ -42,7 +42,7 @@ func (c *SegmentConfig) GetLayout() Layout {
 	if c.DiskBytes <= c.SegmentBytes {
 		return Layout{c.DiskBytes, maxSegmentBytes, 1}
 	}
-	return Layout{c.DiskBytes, c.SegmentBytes, int(divideRoundingUp(c.DiskBytes, c.SegmentBytes))}
+	return Layout{c.DiskBytes, c.SegmentBytes, int(intmath.DivideRoundingUp(c.DiskBytes, c.SegmentBytes))}
 }
 
 // ValidateLayout checks that the sizes give each of at most MaxSegmentCount segments a block, and that Index names one.
@@ -69,7 +69,7 @@ func (c *SegmentConfig) ValidateLayout() error {
 }
 
 // GetDiskBlocks returns the number of blocks of the disk, a partial one included.
-func (l Layout) GetDiskBlocks() uint64 { return divideRoundingUp(l.DiskBytes, BlockBytes) }
+func (l Layout) GetDiskBlocks() uint64 { return intmath.DivideRoundingUp(l.DiskBytes, BlockBytes) }
 
 // GetSegmentBlocks returns the number of blocks of a segment. No segment has more than the first.
 func (l Layout) GetSegmentBlocks(segmentIndex int) uint64 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"drainless/internal/platform/intmath"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -58,8 +59,6 @@ const (
 var littleEndian = binary.LittleEndian
 
 func getPage(data []byte, page int) []byte { return data[page*pageBytes : (page+1)*pageBytes] }
-
-func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 // location is the page of a block's data: slot*pagesPerFile + page.
 type location uint64
@@ -158,7 +157,7 @@ type batchHeader struct {
 }
 
 func (h *batchHeader) countPages(recordBytes int) int {
-	return int(h.dataPageCount) + divideRoundingUp(batchHeaderBytes+recordBytes, pageBytes) + int(encodeBool(h.parity != parityNone))
+	return int(h.dataPageCount) + intmath.DivideRoundingUp(batchHeaderBytes+recordBytes, pageBytes) + int(encodeBool(h.parity != parityNone))
 }
 
 func (h *batchHeader) getPageCount() int {

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+
+	"drainless/internal/platform/intmath"
 )
 
 // maxIdleBatchCount bounds the batches, with their buffers, that are kept for reuse.
@@ -94,9 +96,9 @@ func (w *logWriter) startBatch(file *logFile, firstPage uint32) *batch {
 // committed, and that keptFileCount files are still free afterwards.
 func (w *logWriter) reserveSpace(dataPageCount, recordBytes, keptFileCount int) error {
 	// The extra pages are the empty batch of the next commit.
-	missingPageCount := dataPageCount + divideRoundingUp(recordBytes, pageBytes) + minBatchPageCount - w.getFreePageCount(w.getCurrentBatch())
+	missingPageCount := dataPageCount + intmath.DivideRoundingUp(recordBytes, pageBytes) + minBatchPageCount - w.getFreePageCount(w.getCurrentBatch())
 	if missingPageCount > 0 {
-		keptFileCount += divideRoundingUp(missingPageCount, int(w.files.pagesPerFile)-minBatchPageCount)
+		keptFileCount += intmath.DivideRoundingUp(missingPageCount, int(w.files.pagesPerFile)-minBatchPageCount)
 	}
 	return w.files.ensureFreeFiles(keptFileCount)
 }

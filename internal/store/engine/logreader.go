@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"drainless/internal/platform/buffer"
+	"drainless/internal/platform/intmath"
 )
 
 const (
@@ -153,7 +154,7 @@ func (r *logReader) readBatch(file *logFile, cursor logCursor, records []byte) (
 	start, inlineBytes := len(records), min(int(header.recordBytes), inlineRecordBytes)
 	records = append(records, firstPage[batchHeaderBytes:][:inlineBytes]...)
 	if overflowBytes := int(header.recordBytes) - inlineBytes; overflowBytes > 0 {
-		overflow := r.readPages(file, cursor.page+1+header.dataPageCount, divideRoundingUp(overflowBytes, pageBytes))
+		overflow := r.readPages(file, cursor.page+1+header.dataPageCount, intmath.DivideRoundingUp(overflowBytes, pageBytes))
 		records = append(records, overflow[:overflowBytes]...)
 	}
 	if xxhash.Sum64(records[start:]) != header.recordsChecksum {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"drainless/internal/platform/intmath"
 	"drainless/internal/platform/testhook"
 )
 
@@ -79,7 +80,7 @@ func (e *Engine) planScan(maxLiveCount int, hasVictim bool) {
 
 // sampleEmptiestFiles returns a sample of the getTrackedFileTarget best victims, best first.
 func (e *Engine) sampleEmptiestFiles(maxLiveCount int) (files []*logFile) {
-	stride := divideRoundingUp(len(e.files.slots), victimSampleCount)
+	stride := intmath.DivideRoundingUp(len(e.files.slots), victimSampleCount)
 	e.scan.sampleCount++
 	for slot := e.scan.sampleCount % stride; slot < len(e.files.slots); slot += stride {
 		if file := e.files.slots[slot]; file != nil && e.canCompact(file) && !e.isInTail(file) && file.livePageCount <= maxLiveCount {
@@ -89,7 +90,7 @@ func (e *Engine) sampleEmptiestFiles(maxLiveCount int) (files []*logFile) {
 	slices.SortFunc(files, func(a, b *logFile) int {
 		return cmp.Or(cmp.Compare(a.livePageCount, b.livePageCount), cmp.Compare(b.trackedPosition, a.trackedPosition))
 	})
-	return files[:min(len(files), divideRoundingUp(e.getTrackedFileTarget(), stride))]
+	return files[:min(len(files), intmath.DivideRoundingUp(e.getTrackedFileTarget(), stride))]
 }
 
 // evictOwners untracks one of the fullest files if too many have owners.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 
+	"drainless/internal/platform/intmath"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -55,10 +56,8 @@ type qcow2Writer struct {
 	tableOffsets map[int64]int64
 }
 
-func countUnits(length, unit int64) int64 { return (length + unit - 1) / unit }
-
 func countL1Entries(sizeBytes int64) int64 {
-	return countUnits(sizeBytes, qcow2EntriesPerTable*blockBytes)
+	return intmath.DivideRoundingUp(sizeBytes, qcow2EntriesPerTable*blockBytes)
 }
 
 func newQCOW2Writer(file *os.File, sizeBytes int64) (*qcow2Writer, error) {
@@ -67,7 +66,7 @@ func newQCOW2Writer(file *os.File, sizeBytes int64) (*qcow2Writer, error) {
 	}
 	entryCount := countL1Entries(sizeBytes)
 	return &qcow2Writer{
-		file: file, endOffset: (1 + countUnits(entryCount, qcow2EntriesPerTable)) * blockBytes, tableOffsets: map[int64]int64{},
+		file: file, endOffset: (1 + intmath.DivideRoundingUp(entryCount, qcow2EntriesPerTable)) * blockBytes, tableOffsets: map[int64]int64{},
 		header: qcow2Header{
 			Magic: qcow2Magic, Version: qcow2Version, ClusterBits: qcow2ClusterBits, SizeBytes: uint64(sizeBytes), L1EntryCount: uint32(entryCount),
 			L1Offset: blockBytes, RefcountOrder: qcow2RefcountOrder, HeaderBytes: qcow2HeaderBytes, ExtensionType: qcow2BackingFormatExtension,
@@ -127,8 +126,8 @@ func (w *qcow2Writer) finishFile(backingPath, backingFormat string) error {
 	var blockCount, tableClusters, clusterCount int64
 	for previous := int64(-1); previous != clusterCount; {
 		previous, clusterCount = clusterCount, w.endOffset/blockBytes+blockCount+tableClusters
-		blockCount = countUnits(clusterCount*qcow2RefcountBytes, blockBytes)
-		tableClusters = countUnits(blockCount, qcow2EntriesPerTable)
+		blockCount = intmath.DivideRoundingUp(clusterCount*qcow2RefcountBytes, blockBytes)
+		tableClusters = intmath.DivideRoundingUp(blockCount, qcow2EntriesPerTable)
 	}
 	table, refcounts := make([]byte, tableClusters*blockBytes), bytes.Repeat([]byte{0, 1}, blockBytes/qcow2RefcountBytes)
 	for index := range blockCount {

@@ -2,12 +2,9 @@ package qemu
 
 import (
 	"fmt"
-	"math/bits"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	apiv1 "drainless/api/v1"
 )
 
 // The descriptors that QEMU inherits.
@@ -34,8 +31,6 @@ var baseArguments = []string{
 	"-S", "-nodefaults", "-no-user-config", "-display", "none",
 	"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny",
 }
-
-func getRingSize(disk *apiv1.DiskSpec) uint32 { return 1 << bits.Len32(disk.QueueDepth-1) }
 
 func escapeOptionValue(value string) string { return strings.ReplaceAll(value, ",", ",,") }
 
@@ -74,7 +69,7 @@ func buildArguments(plan launchPlan) []string {
 		arguments = append(arguments,
 			"-chardev", fmt.Sprintf("socket,id=%s,path=%s,%s=%d", id, escapeOptionValue(config.DiskSockets[index]), reconnectName, reconnectValue),
 			"-device", fmt.Sprintf("vhost-user-blk-pci,id=%s,chardev=%[1]s,num-queues=%d,queue-size=%d,bootindex=%d",
-				id, disk.QueueCount, max(getRingSize(disk), plan.machine.MinRingSize), index+1)+formatDiskAddress(disk))
+				id, disk.QueueCount, max(disk.GetRingSize(), plan.machine.MinRingSize), index+1)+formatDiskAddress(disk))
 	}
 	arguments = append(arguments, buildNICArguments(plan)...)
 	if plan.machine.HasPanicDevice {

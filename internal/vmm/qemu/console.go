@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/platform/atomicfile"
 )
 
 // maxConsoleBytes bounds the log.
@@ -117,7 +119,7 @@ func (l *consoleLog) appendText(text []byte) {
 	l.text = append(l.text, text...)
 	l.text = l.text[max(0, len(l.text)-maxConsoleBytes):]
 	// The file is only for the next agent, and a full runtime directory must not keep the VM from leaving.
-	if replaceFile(l.path, l.encodeFile(l.text)) != nil {
+	if atomicfile.ReplaceWithoutSync(l.path, l.encodeFile(l.text)) != nil {
 		_ = l.overwriteFile()
 	}
 }
@@ -143,14 +145,6 @@ func (l *consoleLog) overwriteFile() error {
 		return err
 	}
 	return file.Truncate(int64(writtenBytes))
-}
-
-// replaceFile is atomic if the agent crashes.
-func replaceFile(path string, contents []byte) error {
-	if err := os.WriteFile(path+".new", contents, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
 }
 
 // getTail returns what the log still has from startOffset on.

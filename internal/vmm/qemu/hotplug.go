@@ -92,7 +92,7 @@ func (i *instance) AddDisk(ctx context.Context, spec *apiv1.VmSpec, index int, s
 	}
 	return i.qmp.execute(ctx, "device_add", object{
 		"driver": "vhost-user-blk-pci", "id": id, "chardev": id, "bus": diskBridgeID, "addr": fmt.Sprintf("%#x", disk.BridgeSlot),
-		"num-queues": disk.QueueCount, "queue-size": max(getRingSize(disk), i.machine.MinRingSize),
+		"num-queues": disk.QueueCount, "queue-size": max(disk.GetRingSize(), i.machine.MinRingSize),
 	}, nil)
 }
 

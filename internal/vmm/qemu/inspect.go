@@ -141,7 +141,7 @@ func (i *instance) inspectRingSizes(ctx context.Context, plan launchPlan) error 
 		if err := i.qmp.execute(ctx, "x-query-virtio-queue-status", object{"path": path, "queue": 0}, &queue); err != nil && !isRefusal(err) {
 			return err
 		}
-		if queue.Size > getRingSize(disk) {
+		if queue.Size > disk.GetRingSize() {
 			i.machine.MinRingSize = max(i.machine.MinRingSize, queue.Size)
 		}
 	}

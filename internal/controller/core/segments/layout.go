@@ -6,6 +6,7 @@ import (
 
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/intmath"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
@@ -27,16 +28,14 @@ const (
 	largeSegmentBytes        = 64 << 30
 )
 
-func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
-
 // GetSegmentBytes returns a power of two that splits a contiguous disk into at most vdisk.MaxSegmentCount segments.
 func GetSegmentBytes(sizeBytes uint64, storeCount int, clusterSegmentCount uint64) uint64 {
-	segmentCount := max(uint64(storeCount), divideRoundingUp(sizeBytes, contiguousSegmentBytes))
+	segmentCount := max(uint64(storeCount), intmath.DivideRoundingUp(sizeBytes, contiguousSegmentBytes))
 	if clusterSegmentCount >= largeClusterSegmentCount {
-		segmentCount = divideRoundingUp(sizeBytes, largeSegmentBytes)
+		segmentCount = intmath.DivideRoundingUp(sizeBytes, largeSegmentBytes)
 	}
 	segmentCount = min(segmentCount, vdisk.MaxSegmentCount)
-	return max(uint64(1)<<bits.Len64(divideRoundingUp(sizeBytes, segmentCount)-1), minSegmentBytes)
+	return max(uint64(1)<<bits.Len64(intmath.DivideRoundingUp(sizeBytes, segmentCount)-1), minSegmentBytes)
 }
 
 // getStripeCount returns the number of segments of a striped disk. capacityBytes is that of a store node, or zero if unknown.
@@ -46,7 +45,7 @@ func getStripeCount(sizeBytes uint64, storeCount int, capacityBytes uint64) int 
 		segmentBytes = max(min(segmentBytes, capacityBytes/minSegmentsPerStore), minSegmentBytes)
 	}
 	// More segments than store nodes would spread the data no further.
-	return max(min(int(divideRoundingUp(sizeBytes, segmentBytes)), storeCount, maxStripeCount), minStripeCount)
+	return max(min(int(intmath.DivideRoundingUp(sizeBytes, segmentBytes)), storeCount, maxStripeCount), minStripeCount)
 }
 
 // chooseLayout sets the layout of a new disk, and returns its number of segments.
@@ -54,7 +53,7 @@ func (m *Manager) chooseLayout(value *record.Disk, key cells.Key) int {
 	order := m.listOrders(key)[0]
 	if value.SizeBytes <= minStripeCount*minSegmentBytes || !m.config.IsFeatureEnabled(feature.StripedDisks) {
 		value.SegmentBytes = GetSegmentBytes(value.SizeBytes, order.Len(), uint64(m.counts.Segments))
-		return int(divideRoundingUp(value.SizeBytes, value.SegmentBytes))
+		return int(intmath.DivideRoundingUp(value.SizeBytes, value.SegmentBytes))
 	}
 	var capacityBytes uint64
 	if s, exists := order.Min(); exists {
@@ -70,7 +69,7 @@ func getSegmentBytes(value *record.Disk, segmentCount int) int64 {
 	if value.StripeBytes == 0 && value.LayoutBytes == 0 {
 		return int64(unitBytes)
 	}
-	return int64(divideRoundingUp(value.SizeBytes, unitBytes*uint64(segmentCount)) * unitBytes)
+	return int64(intmath.DivideRoundingUp(value.SizeBytes, unitBytes*uint64(segmentCount)) * unitBytes)
 }
 
 func (d *Disk) getSegmentBytes() int64 { return getSegmentBytes(d.Disk, len(d.Segments)) }

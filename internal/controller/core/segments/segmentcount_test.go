@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/platform/intmath"
 )
 
 func TestFleetHasFewSegmentsPerDisk(t *testing.T) {
@@ -11,7 +13,7 @@ func TestFleetHasFewSegmentsPerDisk(t *testing.T) {
 	require.EqualValues(t, 1<<30, GetSegmentBytes(diskBytes, storeCount, 0))
 	var segmentCount uint64
 	for range diskCount {
-		segmentCount += divideRoundingUp(diskBytes, GetSegmentBytes(diskBytes, storeCount, segmentCount))
+		segmentCount += intmath.DivideRoundingUp(diskBytes, GetSegmentBytes(diskBytes, storeCount, segmentCount))
 	}
 	require.Less(t, segmentCount, uint64(2*diskCount))
 }

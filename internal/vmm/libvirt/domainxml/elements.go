@@ -5,7 +5,6 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
-	"math/bits"
 	"path/filepath"
 
 	"libvirt.org/go/libvirtxml"
@@ -49,13 +48,11 @@ func GetSocketPath(diskID uint64) string {
 	return filepath.Join(SocketDirectory, fmt.Sprintf("disk-%016x.sock", diskID))
 }
 
-func getRingSize(disk *apiv1.DiskSpec) uint { return 1 << bits.Len32(disk.QueueDepth-1) }
-
 // NewDisk returns the element of disk, which the guest sees as targetName.
 func NewDisk(disk *apiv1.DiskSpec, targetName string) libvirtxml.DomainDisk {
 	return libvirtxml.DomainDisk{
 		Device: "disk", Snapshot: "no",
-		Driver: &libvirtxml.DomainDiskDriver{Name: "qemu", Type: "raw", Queues: new(uint(disk.QueueCount)), QueueSize: new(getRingSize(disk))},
+		Driver: &libvirtxml.DomainDiskDriver{Name: "qemu", Type: "raw", Queues: new(uint(disk.QueueCount)), QueueSize: new(uint(disk.GetRingSize()))},
 		Source: &libvirtxml.DomainDiskSource{VHostUser: &libvirtxml.DomainDiskSourceVHostUser{UNIX: &libvirtxml.DomainChardevSourceUNIX{
 			Path: GetSocketPath(disk.Id), Reconnect: &libvirtxml.DomainChardevSourceReconnect{Enabled: "yes", Timeout: new(uint(1))},
 		}}},

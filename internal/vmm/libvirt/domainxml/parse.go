@@ -94,8 +94,8 @@ func (d *Domain) CheckSpec(spec *apiv1.VmSpec) error {
 			return fmt.Errorf("the socket %.200q is repeated, or is no disk of VM %q", socket.Path, spec.Name)
 		}
 		expected, driver := unused[index], disk.Driver
-		if driver == nil || driver.Queues == nil || *driver.Queues != uint(expected.QueueCount) || driver.QueueSize == nil || *driver.QueueSize != getRingSize(expected) {
-			return fmt.Errorf("the driver of disk %q needs queues='%d' queue_size='%d'", expected.Name, expected.QueueCount, getRingSize(expected))
+		if driver == nil || driver.Queues == nil || *driver.Queues != uint(expected.QueueCount) || driver.QueueSize == nil || *driver.QueueSize != uint(expected.GetRingSize()) {
+			return fmt.Errorf("the driver of disk %q needs queues='%d' queue_size='%d'", expected.Name, expected.QueueCount, expected.GetRingSize())
 		}
 		if socket.Reconnect == nil || socket.Reconnect.Enabled != "yes" {
 			return fmt.Errorf("the source of disk %q needs <reconnect enabled='yes' timeout='1'/>, or a restart of the agent would disconnect it for good", expected.Name)

@@ -1,6 +1,9 @@
 package spec
 
-import "drainless/internal/virtio/virtqueue"
+import (
+	"drainless/internal/platform/intmath"
+	"drainless/internal/virtio/virtqueue"
+)
 
 // LayoutVersion is the version of the migration stream. It covers the layout of
 // guest memory and every structure that the guest keeps there.
@@ -63,7 +66,7 @@ func NewLayout(machine *Machine) (*Layout, error) {
 	var nextAddress uint64
 	reserve := func(sizeBytes uint64) Area {
 		area := Area{Address: nextAddress, SizeBytes: sizeBytes}
-		nextAddress += divideRoundingUp(sizeBytes, cacheLineBytes) * cacheLineBytes
+		nextAddress += intmath.DivideRoundingUp(sizeBytes, cacheLineBytes) * cacheLineBytes
 		return area
 	}
 	layout := &Layout{Disks: make([]DiskLayout, len(machine.Disks))}
@@ -90,7 +93,7 @@ func NewLayout(machine *Machine) (*Layout, error) {
 		}
 		diskLayout.SlotsAddress = reserve(disk.GetSlotCount() * SlotBytes).Address
 		getWrittenBytes := func() uint64 {
-			return getBitmapBytes(divideRoundingUp(disk.GetBlockCount(), 1<<diskLayout.GranuleShift))
+			return getBitmapBytes(intmath.DivideRoundingUp(disk.GetBlockCount(), 1<<diskLayout.GranuleShift))
 		}
 		for getWrittenBytes() > maxBitmapBytes {
 			diskLayout.GranuleShift++
@@ -98,9 +101,9 @@ func NewLayout(machine *Machine) (*Layout, error) {
 		diskLayout.WrittenBitmap = reserve(getWrittenBytes())
 	}
 
-	tablePages := divideRoundingUp(nextAddress, PageBytes)
+	tablePages := intmath.DivideRoundingUp(nextAddress, PageBytes)
 	freePages := memoryPages - min(tablePages, memoryPages)
-	bufferPages = min(bufferPages, freePages-divideRoundingUp(freePages, dataDivisor))
+	bufferPages = min(bufferPages, freePages-intmath.DivideRoundingUp(freePages, dataDivisor))
 	if minBufferPages := max(requestPages, BulkRequestBlocks); bufferPages < minBufferPages {
 		return nil, newFieldError("memory", "%d bytes is too small: the queues and tables take %d bytes, and 3/4 of the rest must hold a buffer of %d bytes",
 			machine.MemoryBytes, tablePages*PageBytes, minBufferPages*PageBytes)
@@ -110,6 +113,4 @@ func NewLayout(machine *Machine) (*Layout, error) {
 	return layout, nil
 }
 
-func getBitmapBytes(bitCount uint64) uint64 { return divideRoundingUp(bitCount, 64) * 8 }
-
-func divideRoundingUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
+func getBitmapBytes(bitCount uint64) uint64 { return intmath.DivideRoundingUp(bitCount, 64) * 8 }
