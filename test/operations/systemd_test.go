@@ -108,6 +108,7 @@ cat drainless.yaml > /etc/drainless/drainless.yaml`))
 	require.Equal(t, oldAgent, agent, "bad settings leave the agent serving")
 	d.requireGuestProgress()
 
+	d.requireLibvirtUnits()
 	d.requirePackagedConfinement(getProcessIDs)
 
 	d.runScript("drainless controller backup controllers.backup; drainless disk create newer; for machine in machine-*; do cp controllers.backup $machine; done")
