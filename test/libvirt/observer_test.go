@@ -34,6 +34,8 @@ type qemuProcess struct {
 	isRunning, hasExited bool
 	// firstRunTime and lastRunTime are zero unless it has run. Both are from QEMU's events where there is one.
 	firstRunTime, lastRunTime time.Time
+	// migratedTime is when its migration has completed.
+	migratedTime time.Time
 }
 
 type monitorMessage struct {
@@ -101,6 +103,8 @@ func (o *observer) watchProcess(p *qemuProcess, conn net.Conn) {
 				}
 			case message.Event == "STOP":
 				p.isRunning, p.lastRunTime = false, eventTime
+			case message.Event == "MIGRATION" && message.Data.Status == "completed":
+				p.migratedTime = eventTime
 			case message.Event == "MIGRATION" && message.Data.Status == "active" && !p.firstRunTime.IsZero() && o.onCopy != nil:
 				go o.onCopy()
 				o.onCopy = nil

@@ -5,6 +5,7 @@ package libvirt
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -61,7 +62,7 @@ func (d *domain) measureMigrations() {
 	d.callGuest(fmt.Sprintf("start-disk-load 2 2 %d 0 0.6 1", *measuredDepth/4))
 	d.WaitUntil("every request is in flight", func() bool { return d.countInflight() == *measuredDepth })
 	echo, heartbeat := d.startEchoClient(), d.startHeartbeat()
-	var gaps, roundTrips []time.Duration
+	samplesByName := map[string][]time.Duration{}
 	time.Sleep(settlingTime)
 	_, _ = echo.takeLongest(), heartbeat.takeLongest()
 	for range *measuredCount {
@@ -69,13 +70,26 @@ func (d *domain) measureMigrations() {
 		d.host.runVirsh(d.listMigrateArguments(d.getOtherHost().getURI(), "--p2p")...)
 		d.host = d.getOtherHost()
 		time.Sleep(settlingTime)
-		gaps, roundTrips = append(gaps, heartbeat.takeLongest()), append(roundTrips, echo.takeLongest())
+		var source, destination qemuProcess
+		d.observer.update(func() {
+			lastIndex := len(d.observer.processes) - 1
+			source, destination = *d.observer.processes[lastIndex-1], *d.observer.processes[lastIndex]
+		})
+		gap := heartbeat.takeLongest()
+		for name, sample := range map[string]time.Duration{
+			"guest gap": gap, "longest echo": echo.takeLongest(),
+			"part 1, from the stop until the memory is loaded": destination.migratedTime.Sub(source.lastRunTime),
+			"part 2, from then until the resume":               destination.firstRunTime.Sub(destination.migratedTime),
+			"part 3, the rest of the gap":                      gap - destination.firstRunTime.Sub(source.lastRunTime),
+		} {
+			samplesByName[name] = append(samplesByName[name], sample)
+		}
 	}
 	echo.stop()
 	heartbeat.stop()
-	for name, samples := range map[string][]time.Duration{"guest gap": gaps, "longest echo": roundTrips} {
-		slices.Sort(samples)
-		require.Positive(d.T, samples[0])
+	require.Positive(d.T, min(slices.Min(samplesByName["guest gap"]), slices.Min(samplesByName["longest echo"])))
+	for _, name := range slices.Sorted(maps.Keys(samplesByName)) {
+		samples := slices.Sorted(slices.Values(samplesByName[name]))
 		firstSlowIndex, _ := slices.BinarySearch(samples, 200*time.Millisecond)
 		getPercentile := func(percent int) time.Duration {
 			return samples[(len(samples)*percent+99)/100-1].Round(100 * time.Microsecond)
