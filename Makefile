@@ -47,6 +47,7 @@ test-qemu: real-guest
 test-libvirt: real-guest
 	DEPENDENCY_ROOTS='libvirt-daemon libvirt-daemon-driver-qemu libvirt-daemon-plugin-lockd libvirt-clients dash coreutils util-linux iproute2' \
 	  test/qemu/install.sh trixie-backports bin/libvirt
+	$(GO) mod download # The tests build the programs in a network namespace of their own.
 	$(GO) test -tags libvirt -count 1 -timeout 120m -parallel $$((($$(nproc) + 7) / 4)) -v ./test/libvirt $(LIBVIRT_TEST_FLAGS)
 
 # Linux under KVM, in emulated hosts where /dev/kvm cannot boot it. Needs root; KVM_TEST_FLAGS='-short -qemu-versions 11.1' is the short form.

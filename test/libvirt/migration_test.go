@@ -13,6 +13,9 @@ import (
 	apiv1 "drainless/api/v1"
 )
 
+// fillLatency is what an emulated guest needs to fill its queues.
+const fillLatency = time.Second
+
 func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	t.Parallel()
 	migrationCount, regionMiB, minInflightCount, maxPause := 100, 30, inflightCount, "80ms"
@@ -24,14 +27,14 @@ func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	d := c.createDomain("database")
 	d.boot()
 	bootID := d.getBootID()
-	c.setStorageLatency(time.Second) // An emulated guest needs that long to fill its queues.
+	c.setStorageLatency(fillLatency)
 	d.startFio(regionMiB)
 	echo, finishDatagrams := d.startEchoClient(), d.startDatagramClient()
 	var carriedCounts []uint32
 	var completionCount, frameCount uint64
 	// A pause can fall between two passes of fio, or between two frames.
 	for index := 0; index < migrationCount || min(completionCount, frameCount) == 0 && index < 20; index++ {
-		c.WaitUntil("enough requests are in flight", func() bool { return d.countInflight() >= minInflightCount })
+		d.waitForInflight(minInflightCount)
 		migration := d.migrate([]string{"--p2p", "--undefinesource"}[index/2%2])
 		metrics := migration.Result.Metrics
 		carriedCounts = append(carriedCounts, metrics.CarriedRequestCount)
@@ -57,6 +60,18 @@ func TestMigrationsAndAWaveKeepTheData(t *testing.T) {
 	require.Empty(t, d.getOtherHost().runVirsh("list", "--all", "--name"))
 	d.stopFio()
 	require.Equal(t, bootID, d.getBootID())
+}
+
+// waitForInflight slows the storage meanwhile for a guest that lacks the CPU time to keep up with it.
+func (d *domain) waitForInflight(minCount int) {
+	startTime := time.Now()
+	d.WaitUntil("enough requests are in flight", func() bool {
+		if time.Since(startTime) > 10*fillLatency {
+			d.setStorageLatency(4 * fillLatency)
+		}
+		return d.countInflight() >= minCount
+	})
+	d.setStorageLatency(fillLatency)
 }
 
 func (d *domain) findHost() {
