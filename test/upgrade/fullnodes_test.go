@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
@@ -59,12 +60,22 @@ func TestNodesThatAre60PercentFullUpgradeInPlaceAndTakeOverwrites(t *testing.T) 
 	// The pending writes stay within about one log file.
 	queueDepthFlag := fmt.Sprint("--queue-depth=", min(max(*nodeMiB/64, 1), 32))
 	var vmNames []string
+	// The commands start together. The daemons have 28 times their CPU weight, so beside a running guest one could not connect in time.
+	var creators errgroup.Group
 	c.useReleaseCLI(func() {
 		for index := range vmCount {
-			vmNames = append(vmNames, fmt.Sprint("vm-", index))
-			c.RunCommand("vm", "create", vmNames[index], "--vmm=standin", "--memory=16MiB", fmt.Sprintf("--disk-size=%dMiB", diskMiB), "--prefill",
-				"--access=uniform", "--read-ratio=0", "--flush-ratio=0", fmt.Sprintf("--block-sizes=%dKiB", *overwriteKiB), "--iops=0", "--queues=1", queueDepthFlag)
+			name := fmt.Sprint("vm-", index)
+			vmNames = append(vmNames, name)
+			creators.Go(func() error {
+				output, err := c.TryCommand("vm", "create", name, "--vmm=standin", "--memory=16MiB", fmt.Sprintf("--disk-size=%dMiB", diskMiB), "--prefill",
+					"--access=uniform", "--read-ratio=0", "--flush-ratio=0", fmt.Sprintf("--block-sizes=%dKiB", *overwriteKiB), "--iops=0", "--queues=1", queueDepthFlag)
+				if err != nil {
+					return fmt.Errorf("create %s: %w: %s", name, err, output)
+				}
+				return nil
+			})
 		}
+		require.NoError(t, creators.Wait())
 	})
 	for _, name := range vmNames {
 		c.WaitUntil(name+" has filled its disk", func() bool { return c.GetGuestStatus(name).Phase == apiv1.GuestPhase_GUEST_PHASE_RUNNING })
