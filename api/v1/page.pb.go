@@ -28,7 +28,7 @@ type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero selects 1,000. The maximum is 5,000.
 	Size uint32 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	// The next_page_token of the previous response, which is empty on the last page.
+	// The next_page_token of the previous response, which is empty on the last page. An earlier page may have no item.
 	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -33,9 +33,13 @@ func ListPage[T any, View proto.Message](index *btree.Map[string, T], page *apiv
 	}
 	var views []View
 	var nextToken string
-	pageBytes := 0
+	pageBytes, examinedCount := 0, 0
 	index.Ascend(max(prefix, page.GetToken()), func(name string, item T) bool {
 		if !strings.HasPrefix(name, prefix) {
+			return false
+		}
+		if examinedCount++; examinedCount > maxExaminedCount {
+			nextToken = name
 			return false
 		}
 		switch next := view(item); {
@@ -49,3 +53,6 @@ func ListPage[T any, View proto.Message](index *btree.Map[string, T], page *apiv
 	})
 	return views, nextToken, nil
 }
+
+// maxExaminedCount bounds the time for which one page of a filtered list holds the leader's lock.
+const maxExaminedCount = 50_000
