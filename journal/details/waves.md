@@ -29,7 +29,7 @@ There are three ways to patch:
 
 ## Stages
 
-The first stage is 1% of the wave's hosts, and at least one. Each later stage has four hosts for each proven one, so 3,000 hosts go in stages of about 30, 120, 600 and 2,250. With five-minute reboots and two-minute drains that takes 53 minutes in simulation. `--first-stage` with the number of hosts gives a single stage. If no VM has proven any of its hosts, it moves one VM back to its former host, and its last host stays `checking` until that one is proven. The candidates are one former VM of each host for each kind of VMM, and then up to 256 others of each host. The wave waits up to the stall timeout for one that is migrating, and ends without a proof if none can return.
+The first stage is 1% of the wave's hosts, and at least one. Each later stage has four hosts for each proven one, so 3,000 hosts go in stages of about 30, 120, 600 and 2,250. A stage that proofs have widened takes up to a fifth more if no host then remains. With five-minute reboots and two-minute drains that takes 53 minutes in simulation. `--first-stage` with the number of hosts gives a single stage. If no VM has proven any of its hosts, it moves one VM back to its former host, and its last host stays `checking` until that one is proven. The candidates are one former VM of each host for each kind of VMM, and then up to 256 others of each host. The wave waits up to the stall timeout for one that is migrating, and ends without a proof if none can return.
 
 | Proof | Meaning |
 |---|---|

@@ -15,6 +15,19 @@ func GetStageSize(firstStageSize, provenCount, unfinishedCount int) int {
 	return max(firstStageSize, StageGrowthFactor*provenCount-unfinishedCount)
 }
 
+// remainderDivisor lets a stage grow by a fifth to become the last. A further stage would take as long for a few hosts as for all,
+// and the stragglers of each stage make the next up to an eighth smaller than planned.
+const remainderDivisor = 5
+
+// GetStageRoom returns how many of queuedCount hosts a stage of stageSize may add to its admittedCount.
+// A stage that no proofs have widened does not grow.
+func GetStageRoom(stageSize, admittedCount, queuedCount int, isMinimal bool) int {
+	if !isMinimal && admittedCount+queuedCount <= stageSize+stageSize/remainderDivisor {
+		stageSize = max(stageSize, admittedCount+queuedCount)
+	}
+	return max(0, stageSize-admittedCount)
+}
+
 // Batch is a set of hosts that a plan takes out of service together.
 type Batch struct {
 	// VMs has the VMs that leave each host.
@@ -38,12 +51,13 @@ func Plan(fleet *placement.Fleet, hosts []*Candidate, limits Limits, firstStageS
 	var stage []*Candidate
 	for {
 		stageSize := GetStageSize(firstStageSize, provenCount, 0)
-		admitted := q.Admit(stageSize - len(stage))
+		room := GetStageRoom(stageSize, len(stage), q.byName.Len(), stageSize == firstStageSize)
+		admitted := q.Admit(room)
 		if len(admitted) == 0 {
 			break
 		}
 		batch := q.simulateBatch(admitted)
-		if stage = append(stage, admitted...); len(stage) == stageSize && q.byName.Len() > 0 {
+		if stage = append(stage, admitted...); len(admitted) == room && q.byName.Len() > 0 {
 			batch.EndsStage, batch.Canaries = true, q.simulateCanaries(stage)
 			provenCount, stage = provenCount+len(stage), nil
 		}

@@ -30,7 +30,8 @@ func (w *Wave) getStageRoom() int {
 	if w.stored.StageNumber == 0 {
 		return w.patch.phases[hostQueued].Len()
 	}
-	return max(0, int(w.stored.StageHostCount)-w.patch.stageCounts[w.stored.StageNumber])
+	stageSize := w.stored.StageHostCount
+	return admission.GetStageRoom(int(stageSize), w.patch.stageCounts[w.stored.StageNumber], w.patch.phases[hostQueued].Len(), stageSize == w.patch.FirstStageHostCount)
 }
 
 func (w *Wave) isStageFinal() bool { return w.patch.phases[hostQueued].Len() <= w.getStageRoom() }
