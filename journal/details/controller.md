@@ -26,7 +26,7 @@ etcdctl alarm disarm
 
 Each controller holds the streams of a share of the nodes, and does their TLS and heartbeats. One of them, the leader, makes every decision, so more controllers add connections and availability but no scheduling rate. `GetClusterStatus` in the API has the shares.
 
-A node picks a controller at random from its `--controllers`. If one controller has an eighth more streams than the mean, and at least 32 more, the leader moves 100 idle hosts a second off it. A restarted controller gets a share that way. Each host's heartbeats have a random phase, so hosts that connect together do not send them together.
+A node picks a controller at random from its `--controllers`. If one controller has an eighth more streams than the mean, and at least 32 more, the leader moves 100 idle hosts a second off it. A restarted controller gets a share that way. With at least four controllers and over 2,000 streams for each, the leader keeps only 2,000. No host moves during a backlog of Hellos, nor one that an open wave has patched. Each host's heartbeats have a random phase, so hosts that connect together do not send them together.
 
 ## One identity, one process
 

@@ -94,7 +94,7 @@ func (c *Core) DisconnectHost(name string) {
 // IsHostIdle reports whether no wave, attempt or command would wait for the connected host to reconnect.
 func (c *Core) IsHostIdle(name string) bool {
 	h := c.hosts[name]
-	return !h.IsCordoned && h.link.IsIdle() && !h.schedule.HasDisruptedVM()
+	return !h.IsCordoned && h.link.IsIdle() && !h.schedule.HasDisruptedVM() && !c.scheduler.IsWatchedHost(h.schedule)
 }
 
 // HandleHostMessage applies a message of the host's current session.

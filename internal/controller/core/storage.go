@@ -49,6 +49,9 @@ func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHel
 	c.Snapshots.ConnectStore(name, uint64(session))
 }
 
+// MayHaveDeferredHellos reports whether the absence of a node may be only the leader's backlog.
+func (c *Core) MayHaveDeferredHellos() bool { return c.storage.MayHaveDeferredHellos() }
+
 // DisconnectStore ends the store's session.
 func (c *Core) DisconnectStore(name string) {
 	c.storage.DisconnectStore(name)

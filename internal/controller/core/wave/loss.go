@@ -227,6 +227,11 @@ func (s *Scheduler) checkPatchedHosts(w *Wave) {
 	}
 }
 
+// IsWatchedHost reports whether an open wave releases no host while h is disconnected.
+func (s *Scheduler) IsWatchedHost(h *Host) bool {
+	return slices.ContainsFunc(s.listOpenPatchWaves(), h.isPatchedBy)
+}
+
 // listDisconnectedPatchedHosts covers the wave's hosts that are done, and those of other waves of its rollout that are no suspects yet.
 func (s *Scheduler) listDisconnectedPatchedHosts(w *Wave) (hosts []*Host) {
 	for _, member := range w.patch.phases[hostDone].Values() {

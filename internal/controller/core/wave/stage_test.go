@@ -116,6 +116,32 @@ func TestStagesGrowWithTheProofsOfTheirRollout(t *testing.T) {
 	require.Equal(t, []int{40}, countStageHosts(c))
 }
 
+func TestStageTakesARemainderOfAFifthOfItsSize(t *testing.T) {
+	for hostCount, expected := range map[int][]int{29: {1, 4, 24}, 30: {1, 4, 20, 5}} {
+		c := coretest.NewFilledCluster(t, 40)
+		policy, names := coretest.NewHookPolicy(100), c.ListHostNames(hostCount)
+		planned := coretest.Read(c, (*core.Core).PlanWave, &apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: names, Policy: policy}}).StageHostCounts
+		require.Equal(t, fmt.Sprint(expected), fmt.Sprint(planned))
+		c.StartWave(policy, names...)
+		require.Equal(t, coretest.WaveFinished, c.RebootClaimedHosts(time.Second, nil).State)
+		require.Equal(t, expected, countStageHosts(c))
+	}
+}
+
+func TestHostWhoseAbsenceWouldStopAWaveIsNotIdle(t *testing.T) {
+	c := coretest.NewFilledCluster(t, 8)
+	c.StartWave(coretest.NewHookPolicy(1), c.ListHostNames(2)...)
+	patched := c.WaitForPhase(coretest.HostSafe).Name
+	c.AcknowledgePatch(c.ClaimHosts(1)...)
+	c.World.GetHost(patched).Reboot(time.Second)
+	c.WaitForPhase(coretest.HostDone)
+	c.WaitForPhase(coretest.HostSafe)
+	c.Sleep(time.Second)
+	require.False(t, c.Term.Core.IsHostIdle(patched))
+	c.ControlWave(apiv1.WaveAction_WAVE_ACTION_ABORT)
+	c.WaitUntil("the patched host is idle", func() bool { return c.Term.Core.IsHostIdle(patched) })
+}
+
 func TestHostThatDoesNotBootDelaysNoLargeStage(t *testing.T) {
 	c := coretest.NewFilledCluster(t, 20)
 	policy := coretest.NewHookPolicy(10)
