@@ -160,7 +160,7 @@ func (t *Term) newLeadership(name string) *record.Leadership {
 	t.sequence++
 	return &record.Leadership{
 		FormatVersion: t.formatVersion, Name: name, Address: t.election.address, OriginHash: t.election.originHash, Term: t.Number, Sequence: t.sequence,
-		Lineage: t.lineage, TakesPositionReports: true,
+		Lineage: t.lineage, TakesPositionReports: true, TakesSteadySegments: true,
 	}
 }
 

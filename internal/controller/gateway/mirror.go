@@ -176,7 +176,7 @@ func (*storeMirror) classify(message *nodepb.StoreMessage) (isHello, isHeartbeat
 func (m *storeMirror) apply(message *nodepb.StoreMessage) (*relay.Envelope, error) {
 	reports := message.GetHeartbeat().GetSegments()
 	if hello := message.GetHello(); hello != nil {
-		reports, hello.Segments = hello.Segments, nil
+		reports, hello.Segments, hello.SteadySegments = hello.Segments, nil, nil
 		m.description = proto.CloneOf(hello)
 		hello.Segments = reports
 		if hello.Position == nil {
@@ -185,7 +185,9 @@ func (m *storeMirror) apply(message *nodepb.StoreMessage) (*relay.Envelope, erro
 		if err := validateDescription(m.description, hello.Address); err != nil {
 			return nil, err
 		}
-		m.segments = newSegmentReports()
+		m.segments = newSegmentReports(reports)
+		hello.PackReports()
+		return wrapStoreMessage(message), nil
 	}
 	if position := message.GetHeartbeat().GetPosition(); position != nil && position.Incarnation == m.description.Position.Incarnation {
 		m.description.Position = position
@@ -200,7 +202,7 @@ func (*storeMirror) getReplayBacklog() int { return storeReplayBacklog }
 
 func (m *storeMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)
-	hello.Segments = m.segments.list()
+	m.segments.addToHello(hello)
 	return wrapStoreMessage(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }
 

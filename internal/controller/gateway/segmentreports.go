@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/rpc/vdisk"
 )
 
 type segmentKey struct {
@@ -16,60 +15,58 @@ type segmentKey struct {
 	index  uint32
 }
 
-// segmentReport is a nodepb.SegmentReport. Nearly all are of a voter with nothing else to say, and need no message.
-type segmentReport struct {
-	version   uint32
-	liveBytes uint64
-}
-
 // segmentReports has the latest report of each replica of one store node.
 type segmentReports struct {
-	steady map[segmentKey]segmentReport
+	// steady has nearly all, in the order of compareSegments. A map would take three times the memory.
+	steady []nodepb.SteadyReport
 	others map[segmentKey]*nodepb.SegmentReport
 }
 
-func newSegmentReports() segmentReports {
-	return segmentReports{steady: map[segmentKey]segmentReport{}, others: map[segmentKey]*nodepb.SegmentReport{}}
+func compareSegments(a, b nodepb.SteadyReport) int {
+	return cmp.Or(cmp.Compare(a.DiskID, b.DiskID), cmp.Compare(a.Index, b.Index))
 }
 
-func (r segmentReport) buildMessage(key segmentKey) *nodepb.SegmentReport {
-	return &nodepb.SegmentReport{DiskId: key.diskID, Index: key.index, ConfigurationVersion: r.version, IsVoting: true, LiveBytes: r.liveBytes}
+// newSegmentReports sorts reports, which makes each add an append, and spares the leader a sort under its lock.
+func newSegmentReports(reports []*nodepb.SegmentReport) segmentReports {
+	slices.SortStableFunc(reports, func(a, b *nodepb.SegmentReport) int {
+		return cmp.Or(cmp.Compare(a.DiskId, b.DiskId), cmp.Compare(a.Index, b.Index))
+	})
+	s := segmentReports{steady: make([]nodepb.SteadyReport, 0, len(reports)), others: map[segmentKey]*nodepb.SegmentReport{}}
+	for _, report := range reports {
+		s.add(report)
+	}
+	return s
 }
 
-func (s segmentReports) count() int { return len(s.steady) + len(s.others) }
+func (s *segmentReports) count() int { return len(s.steady) + len(s.others) }
 
-func (s segmentReports) add(report *nodepb.SegmentReport) {
+func (s *segmentReports) add(report *nodepb.SegmentReport) {
 	if report.Description != nil || report.Configuration != nil {
 		// Both answer a command. The next leader asks for them again, as after a Hello of the node itself.
 		report = proto.CloneOf(report)
 		report.Description, report.Configuration = nil, nil
 	}
-	key, compact := segmentKey{report.DiskId, report.Index}, segmentReport{report.ConfigurationVersion, report.LiveBytes}
-	// Any other field, even one that this build does not know, makes report longer.
-	if report.IsVoting && proto.Size(report) == proto.Size(compact.buildMessage(key)) {
-		s.steady[key] = compact
+	steady, isSteady := report.ConvertToSteady()
+	key := segmentKey{report.DiskId, report.Index}
+	switch index, exists := slices.BinarySearchFunc(s.steady, steady, compareSegments); {
+	case isSteady && exists:
+		s.steady[index] = steady
+	case isSteady:
+		s.steady = slices.Insert(s.steady, index, steady)
 		delete(s.others, key)
-	} else {
+	case exists:
+		s.steady, s.others[key] = slices.Delete(s.steady, index, index+1), report
+	default:
 		s.others[key] = report
-		delete(s.steady, key)
 	}
 }
 
-func (s segmentReports) deleteDisk(diskID uint64) {
-	for index := range uint32(vdisk.MaxSegmentCount) {
-		delete(s.steady, segmentKey{diskID, index})
-		delete(s.others, segmentKey{diskID, index})
-	}
+func (s *segmentReports) deleteDisk(diskID uint64) {
+	s.steady = slices.DeleteFunc(s.steady, func(report nodepb.SteadyReport) bool { return report.DiskID == diskID })
+	maps.DeleteFunc(s.others, func(key segmentKey, _ *nodepb.SegmentReport) bool { return key.diskID == diskID })
 }
 
-// list sorts the reports, which the leader would otherwise do under its lock.
-func (s segmentReports) list() []*nodepb.SegmentReport {
-	reports := slices.AppendSeq(make([]*nodepb.SegmentReport, 0, s.count()), maps.Values(s.others))
-	for key, report := range s.steady {
-		reports = append(reports, report.buildMessage(key))
-	}
-	slices.SortFunc(reports, func(a, b *nodepb.SegmentReport) int {
-		return cmp.Or(cmp.Compare(a.DiskId, b.DiskId), cmp.Compare(a.Index, b.Index))
-	})
-	return reports
+func (s *segmentReports) addToHello(hello *nodepb.StoreHello) {
+	hello.Segments = slices.Collect(maps.Values(s.others))
+	hello.AddSteadyReports(s.steady...)
 }

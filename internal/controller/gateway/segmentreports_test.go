@@ -1,18 +1,27 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"drainless/internal/controller/record"
+	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/nodepb"
 )
 
+func listReports(reports segmentReports) []*nodepb.SegmentReport {
+	hello := &nodepb.StoreHello{}
+	reports.addToHello(hello)
+	return slices.Collect(hello.IterateReports())
+}
+
 func TestReplayedReportKeepsEveryFieldOfItsState(t *testing.T) {
 	steady := &nodepb.SegmentReport{DiskId: 7, Index: 1, ConfigurationVersion: 3, IsVoting: true, LiveBytes: 4096}
-	reports, fields := newSegmentReports(), steady.ProtoReflect().Descriptor().Fields()
+	reports, fields := newSegmentReports(nil), steady.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		field, changed := fields.Get(index), proto.CloneOf(steady)
 		var value any
@@ -33,9 +42,32 @@ func TestReplayedReportKeepsEveryFieldOfItsState(t *testing.T) {
 		for _, expected := range []*nodepb.SegmentReport{changed, steady} {
 			reports.add(expected)
 			require.Equal(t, 1, reports.count())
-			require.True(t, proto.Equal(expected, reports.list()[0]), field.Name())
+			require.True(t, proto.Equal(expected, listReports(reports)[0]), field.Name())
 		}
 	}
 	reports.deleteDisk(steady.DiskId)
-	require.Empty(t, reports.list())
+	require.Empty(t, listReports(reports))
+}
+
+func TestOnlyALeaderThatTakesThemGetsPackedReports(t *testing.T) {
+	steady := []*nodepb.SegmentReport{
+		{DiskId: 7, Index: 1, ConfigurationVersion: 3, IsVoting: true, LiveBytes: 4096},
+		{DiskId: 1 << 63, Index: 15, ConfigurationVersion: 1 << 31, IsVoting: true},
+	}
+	behind := &nodepb.SegmentReport{DiskId: 8, ConfigurationVersion: 1, IsVoting: true, IsBehind: true}
+	g := New(Config{})
+	s := &session[nodepb.StoreMessage, nodepb.StoreCommand]{gateway: g, mirror: &storeMirror{}, isSending: true}
+	message := &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: &nodepb.StoreHello{
+		Address: "store:1", Position: &nodepb.StorePosition{}, Segments: []*nodepb.SegmentReport{steady[1], behind, steady[0]},
+	}}}
+	// The first leader gets the node's own Hello, and the others a replay.
+	for _, takesPacked := range []bool{true, false, true} {
+		link := &leaderLink{ctx: t.Context(), queue: make(chan *relay.Envelope, 2), leadership: &record.Leadership{TakesSteadySegments: takesPacked}}
+		g.link.Store(link)
+		require.NoError(t, s.relayMessage(message))
+		hello := (<-link.queue).GetStoreMessage().GetHello()
+		require.Equal(t, takesPacked, len(hello.SteadySegments) > 0)
+		require.True(t, proto.Equal(&nodepb.StoreHello{Segments: append([]*nodepb.SegmentReport{behind}, steady...)}, &nodepb.StoreHello{Segments: slices.Collect(hello.IterateReports())}))
+		message = &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: &nodepb.StoreHeartbeat{}}}
+	}
 }

@@ -175,6 +175,9 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	if hello != nil {
 		s.helloCount++
 		hello.Stamp, hello.HelloNumber = s.stamp, s.helloCount
+		if storeHello := hello.GetStoreMessage().GetHello(); storeHello != nil && !link.leadership.GetTakesSteadySegments() {
+			storeHello.UnpackReports()
+		}
 		link.send(s.addIdentity(hello))
 	}
 	if envelope != nil {

@@ -40,8 +40,10 @@ type Leadership struct {
 	Lineage *Lineage `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The leader takes relay.PositionReport, and no Hello before it has sent relay.Envelope.witnessed_position.
 	TakesPositionReports bool `protobuf:"varint,8,opt,name=takes_position_reports,json=takesPositionReports,proto3" json:"takes_position_reports,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The leader reads StoreHello.steady_segments.
+	TakesSteadySegments bool `protobuf:"varint,9,opt,name=takes_steady_segments,json=takesSteadySegments,proto3" json:"takes_steady_segments,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Leadership) Reset() {
@@ -126,6 +128,13 @@ func (x *Leadership) GetLineage() *Lineage {
 func (x *Leadership) GetTakesPositionReports() bool {
 	if x != nil {
 		return x.TakesPositionReports
+	}
+	return false
+}
+
+func (x *Leadership) GetTakesSteadySegments() bool {
+	if x != nil {
+		return x.TakesSteadySegments
 	}
 	return false
 }
@@ -728,7 +737,7 @@ var File_internal_controller_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\n" +
-	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xa0\x02\n" +
+	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xd4\x02\n" +
 	"\n" +
 	"Leadership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -739,7 +748,8 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\vorigin_hash\x18\x06 \x01(\aR\n" +
 	"originHash\x126\n" +
 	"\alineage\x18\a \x01(\v2\x1c.drainless.record.v1.LineageR\alineage\x124\n" +
-	"\x16takes_position_reports\x18\b \x01(\bR\x14takesPositionReports\"\xab\x03\n" +
+	"\x16takes_position_reports\x18\b \x01(\bR\x14takesPositionReports\x122\n" +
+	"\x15takes_steady_segments\x18\t \x01(\bR\x13takesSteadySegments\"\xab\x03\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"records_id\x18\x01 \x01(\x06R\trecordsId\x12#\n" +

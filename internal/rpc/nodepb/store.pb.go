@@ -215,9 +215,12 @@ type StoreHello struct {
 	HighestTerm uint64  `protobuf:"varint,13,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
 	Origin      *Origin `protobuf:"bytes,14,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The features of the node's build.
-	Features      []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
+	// Only from a gateway, to a leader with Leadership.takes_steady_segments: the reports of voters that have no other field, which
+	// segments then omits. Each is three words: disk_id, index << 32 | configuration_version, and live_bytes.
+	SteadySegments []uint64 `protobuf:"fixed64,48,rep,packed,name=steady_segments,json=steadySegments,proto3" json:"steady_segments,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreHello) Reset() {
@@ -323,6 +326,13 @@ func (x *StoreHello) GetOrigin() *Origin {
 func (x *StoreHello) GetFeatures() []string {
 	if x != nil {
 		return x.Features
+	}
+	return nil
+}
+
+func (x *StoreHello) GetSteadySegments() []uint64 {
+	if x != nil {
+		return x.SteadySegments
 	}
 	return nil
 }
@@ -2498,7 +2508,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xe7\x03\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\x90\x04\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2514,7 +2524,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"machine_id\x18\f \x01(\tR\tmachineId\x12!\n" +
 	"\fhighest_term\x18\r \x01(\x04R\vhighestTerm\x12,\n" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
-	"\bfeatures\x18\x0f \x03(\tR\bfeatures\">\n" +
+	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12'\n" +
+	"\x0fsteady_segments\x180 \x03(\x06R\x0esteadySegments\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xbb\x04\n" +

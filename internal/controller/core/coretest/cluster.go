@@ -289,6 +289,11 @@ func (c *Cluster) connectNodes() {
 	for _, s := range c.Stores {
 		connectNode(c.Term, s.Name, s, (*core.Core).DisconnectStore, func(c *core.Core, session core.Session, message *nodepb.StoreMessage) {
 			if hello := message.GetHello(); hello != nil {
+				// A gateway packs the reports unless it is of an earlier release.
+				if session%2 == 0 {
+					hello = proto.CloneOf(hello)
+					hello.PackReports()
+				}
 				c.ConnectStore(s.Name, session, hello)
 			} else {
 				c.HandleStoreHeartbeat(s.Name, message.GetHeartbeat())

@@ -26,14 +26,14 @@ func (id segmentID) getNextGeneration() uint32 {
 }
 
 // noteReportedDirectory follows an admitted Hello. remembered is the earlier position of its incarnation, or nil.
-func (m *Manager) noteReportedDirectory(s *Store, remembered *nodepb.StorePosition, reports []*nodepb.SegmentReport) {
-	if s.Position.Incarnation == s.AwaitedIncarnation || remembered == nil && slices.ContainsFunc(reports, m.isCurrentVoter) {
+func (m *Manager) noteReportedDirectory(s *Store, remembered *nodepb.StorePosition, hello *nodepb.StoreHello) {
+	if s.Position.Incarnation == s.AwaitedIncarnation || remembered == nil && m.hasCurrentVoter(hello) {
 		s.edit().AwaitedIncarnation = 0
 	}
 	if s.isMountMissing {
 		return
 	}
-	s.edit().MayHaveMissedRecovery = len(reports) > 0 && s.MayHaveMissedRecovery
+	s.edit().MayHaveMissedRecovery = hello.CountReports() > 0 && s.MayHaveMissedRecovery
 	m.unreportedStores.Delete(s.Name)
 }
 

@@ -86,7 +86,7 @@ func (g *group) findSharedReplica(s *Store, incarnation uint64) *replica {
 // filterReports has no effects. s may be nil.
 func (m *Manager) filterReports(s *Store, hello *nodepb.StoreHello) helloReports {
 	if s == nil {
-		return helloReports{remaining: hello.Segments}
+		return helloReports{remaining: slices.Collect(hello.IterateReports())}
 	}
 	if s.connectTime.IsZero() {
 		if result := m.filterReportsBySum(s, hello); result.isSummed {
@@ -94,8 +94,8 @@ func (m *Manager) filterReports(s *Store, hello *nodepb.StoreHello) helloReports
 		}
 	}
 	var result helloReports
-	isSteady := make(map[segmentID]bool, len(hello.Segments))
-	for _, report := range hello.Segments {
+	isSteady := make(map[segmentID]bool, hello.CountReports())
+	for report := range hello.IterateReports() {
 		if id, exists := m.findSegment(getReportedName(report)); exists && isSteadyReport(report) &&
 			id.getGroup().Version == report.ConfigurationVersion && id.getGroup().findSharedReplica(s, hello.Position.GetIncarnation()) != nil {
 			isSteady[id], result.sizes = true, append(result.sizes, newReportedSize(id.getName(), report.LiveBytes))
@@ -125,18 +125,28 @@ func (m *Manager) filterReportsBySum(s *Store, hello *nodepb.StoreHello) (result
 			difference += weighHash(g.sharing.hashSum, g.Version)
 		}
 	}
-	result.sizes = make([]reportedSize, 0, len(hello.Segments))
+	result.sizes = make([]reportedSize, 0, hello.CountReports())
+	subtractReport := func(name segmentName, version uint32, liveBytes uint64) {
+		difference -= weighHash(name.computeHash(), version)
+		result.sizes = append(result.sizes, newReportedSize(name, liveBytes))
+	}
 	for _, report := range hello.Segments {
 		name := getReportedName(report)
 		if isSteadyReport(report) && !isExcluded[name] {
-			difference -= weighHash(name.computeHash(), report.ConfigurationVersion)
-			result.sizes = append(result.sizes, newReportedSize(name, report.LiveBytes))
+			subtractReport(name, report.ConfigurationVersion, report.LiveBytes)
 			continue
 		}
 		result.remaining = append(result.remaining, report)
 		if id, exists := m.findSegment(name); exists && !isExcluded[name] && id.getGroup().findSharedReplica(s, incarnation) != nil {
 			difference -= weighHash(name.computeHash(), id.getGroup().Version)
 			isExcluded[name], result.unsteady = true, append(result.unsteady, id)
+		}
+	}
+	for report := range hello.IterateSteadyReports() {
+		if name := (segmentName{report.DiskID, report.Index}); isExcluded[name] {
+			result.remaining = append(result.remaining, report.BuildMessage())
+		} else {
+			subtractReport(name, report.Version, report.LiveBytes)
 		}
 	}
 	result.isSummed = difference == 0

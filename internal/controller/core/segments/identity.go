@@ -150,10 +150,10 @@ func (m *Manager) pruneFormerIncarnations(s *Store) {
 // checkMountPoint suspects a missing mount if another incarnation appears on a file system
 // above the recorded one. Replicas that were rebuilt there would be hidden when the mount returns.
 // An incarnation that votes in a current configuration was accepted, under records that are lost.
-func (m *Manager) checkMountPoint(s *Store, reports []*nodepb.SegmentReport) {
+func (m *Manager) checkMountPoint(s *Store, hello *nodepb.StoreHello) {
 	reported := s.reportedMountPoint
 	s.isMountMissing = s.Position.Incarnation != s.MountedIncarnation && reported != "" && reported != s.MountPoint &&
-		strings.HasPrefix(s.MountPoint, strings.TrimSuffix(reported, "/")+"/") && !slices.ContainsFunc(reports, m.isCurrentVoter) && !testhook.IsMutated(testhook.IgnoreMissingMount)
+		strings.HasPrefix(s.MountPoint, strings.TrimSuffix(reported, "/")+"/") && !m.hasCurrentVoter(hello) && !testhook.IsMutated(testhook.IgnoreMissingMount)
 	if s.isMountMissing {
 		m.config.Logger.Warn("a store node takes no replicas", "store", s.Name, "problem", s.describeProblem())
 		return
@@ -166,7 +166,11 @@ func (s *Store) acceptMountPoint() {
 	s.isMountMissing, s.isDead = false, false
 }
 
-func (m *Manager) isCurrentVoter(report *nodepb.SegmentReport) bool {
-	d := m.disks[report.DiskId]
-	return report.IsVoting && d != nil && int(report.Index) < len(d.groups) && report.ConfigurationVersion >= d.groups[report.Index].Version
+func (m *Manager) hasCurrentVoter(hello *nodepb.StoreHello) bool {
+	for report := range hello.IterateReports() {
+		if id, exists := m.findSegment(getReportedName(report)); exists && report.IsVoting && report.ConfigurationVersion >= id.getGroup().Version {
+			return true
+		}
+	}
+	return false
 }

@@ -30,7 +30,7 @@ func TestSharedGroupHidesNoReport(t *testing.T) {
 		"unreachable from host": func(report *nodepb.SegmentReport) { report.IsUnreachableFromHost = true },
 		"newer version":         func(report *nodepb.SegmentReport) { report.ConfigurationVersion++ },
 	} {
-		t.Run(name, func(t *testing.T) {
+		runTest := func(t *testing.T, isPacked bool) {
 			c := coretest.NewCluster(t, 1, 1, 3)
 			c.CreateDisks(20)
 			s, diskID := c.Stores[0], c.GetDisk("disk-7").Id
@@ -59,7 +59,9 @@ func TestSharedGroupHidesNoReport(t *testing.T) {
 			}
 
 			// The first Hello of a term is compared by its sum, and a later one report by report.
-			hello.Segments[index] = changed
+			if hello.Segments[index] = changed; isPacked {
+				hello.PackReports()
+			}
 			for session := range core.Session(2) {
 				c.Term.Core.ConnectStore(s.Name, 1<<40+session, hello)
 				requireDegradedCount(1)
@@ -70,7 +72,9 @@ func TestSharedGroupHidesNoReport(t *testing.T) {
 				sendReport(changed)
 				requireDegradedCount(1)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { runTest(t, false) })
+		t.Run(name+", packed", func(t *testing.T) { runTest(t, true) })
 	}
 }
 

@@ -147,8 +147,8 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	m.counts.ConnectedStores++
 	m.config.NotifyStore(s)
 	m.noteSessionStart(s)
-	m.checkMountPoint(s, hello.Segments)
-	m.noteReportedDirectory(s, remembered.GetPosition(), hello.Segments)
+	m.checkMountPoint(s, hello)
+	m.noteReportedDirectory(s, remembered.GetPosition(), hello)
 	m.savePosition(s)
 	m.updateStoreOrder(s, 0)
 	m.queueGroupsOf(s)
