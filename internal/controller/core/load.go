@@ -77,6 +77,14 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 		value := vmRecords[index]
 		return fmt.Errorf("%w: VM %q names host %q or %q, which has no record", ErrInconsistent, value.Spec.Name, value.Owner.GetHost(), value.Start.GetTarget().GetHost())
 	}
+	var err error
+	stored := parallel.Map(diskRecords, c.storage.NewDisk)
+	parallel.RunAll(func() { c.storage.LoadDisks(stored) }, func() { err = c.indexDisksAndVMs(stored, vms) })
+	return err
+}
+
+// indexDisksAndVMs does not read the segments of stored.
+func (c *Core) indexDisksAndVMs(stored []*segments.Disk, vms []*vm) error {
 	var missingDisks []*apiv1.DiskSpec
 	parallel.RunAll(func() {
 		for _, v := range vms {
@@ -87,7 +95,10 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 			c.vms[v.Spec.Id] = v
 			c.vmsByName.Load(v.Spec.Name, v)
 		}
-	}, func() { missingDisks = c.loadDisks(diskRecords, vms) })
+	}, func() {
+		c.indexDisks(stored)
+		missingDisks = parallel.Map(vms, func(v *vm) *apiv1.DiskSpec { return v.findDisks(c.disks) })
+	})
 	for index, v := range vms {
 		if missing := missingDisks[index]; missing != nil {
 			return fmt.Errorf("%w: VM %q names disk %q, which has no record", ErrInconsistent, v.Spec.Name, missing.Name)
@@ -97,24 +108,20 @@ func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.V
 	return nil
 }
 
-// loadDisks returns the result of findDisks for each of vms.
-func (c *Core) loadDisks(values []*record.Disk, vms []*vm) (missingDisks []*apiv1.DiskSpec) {
-	stored := parallel.Map(values, c.storage.NewDisk)
-	parallel.RunAll(func() { c.storage.LoadDisks(stored) }, func() {
-		disks := parallel.Map(stored, func(d *segments.Disk) *disk { return &disk{Disk: d, ledger: c.grants.NewLedger(d)} })
-		parallel.RunAll(func() {
-			for index, d := range disks {
-				c.disks[values[index].Id] = d
-			}
-			missingDisks = parallel.Map(vms, func(v *vm) *apiv1.DiskSpec { return v.findDisks(c.disks) })
-		}, func() {
-			for _, d := range disks {
-				c.disksByName.Load(d.Name, d)
-				d.ledger.QueueEarlySurvey()
-			}
-		})
+func (c *Core) indexDisks(stored []*segments.Disk) {
+	disks := parallel.Map(stored, func(d *segments.Disk) *disk { return &disk{Disk: d, ledger: c.grants.NewLedger(d)} })
+	// The sequential loop would otherwise have a cache miss for each id.
+	ids := parallel.Map(stored, func(d *segments.Disk) uint64 { return d.Id })
+	parallel.RunAll(func() {
+		for index, d := range disks {
+			c.disks[ids[index]] = d
+		}
+	}, func() {
+		for _, d := range disks {
+			c.disksByName.Load(d.Name, d)
+			d.ledger.QueueEarlySurvey()
+		}
 	})
-	return missingDisks
 }
 
 // Start must precede every other call. It is separate from New, which takes

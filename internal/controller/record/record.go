@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/parallel"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
@@ -237,11 +238,16 @@ func DecodeLeadership(data []byte) (*Leadership, error) {
 
 // Select returns the records of type T.
 func Select[T Record](records []Record) []T {
-	var selected []T
-	for _, value := range records {
-		if value, ok := value.(T); ok {
-			selected = append(selected, value)
+	parts := make([][]T, parallel.CountParts(len(records)))
+	parallel.RunParts(len(parts), func(part int) {
+		var selected []T
+		start, end := parallel.GetRange(part, len(parts), len(records))
+		for _, value := range records[start:end] {
+			if value, ok := value.(T); ok {
+				selected = append(selected, value)
+			}
 		}
-	}
-	return selected
+		parts[part] = selected
+	})
+	return slices.Concat(parts...)
 }

@@ -36,7 +36,11 @@ func (m *Manager) setCopyset(g *group, source, target *Store) {
 		return
 	}
 	m.releaseCopyset(g)
-	key := newCopysetKey(voters[:]...)
+	m.joinCopyset(g, newCopysetKey(voters[:]...))
+}
+
+// joinCopyset requires that g has none.
+func (m *Manager) joinCopyset(g *group, key copysetKey) {
 	if g.copyset = m.copysets[key]; g.copyset == nil {
 		g.copyset = &copyset{stores: key}
 		m.copysets[key] = g.copyset

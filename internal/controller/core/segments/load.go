@@ -26,10 +26,11 @@ type loadedGroup struct {
 	segmentCount int
 	segments     []segmentID
 	// The rest is set only if the segments can share a group, and each member has a store.
-	group  *group
-	key    record.SegmentKey
-	stores [vdisk.ReplicaCount]*Store
-	load   int64
+	group      *group
+	key        record.SegmentKey
+	stores     [vdisk.ReplicaCount]*Store
+	copysetKey copysetKey
+	load       int64
 }
 
 // NewDisk returns a disk that LoadDisks has yet to index. It is safe for concurrent use.
@@ -104,11 +105,16 @@ func (m *Manager) sortSegments(disks []*Disk) []*loadedGroup {
 		}
 		groupsByPart[part] = m.buildGroups(disks, lists)
 	})
-	groups := slices.Concat(groupsByPart...)
-	slices.SortFunc(groups, func(a, b *loadedGroup) int {
-		return cmp.Or(cmp.Compare(a.first.diskIndex, b.first.diskIndex), cmp.Compare(a.first.index, b.first.index))
+	// With the key beside each pointer, a comparison has no cache miss.
+	type sortEntry struct {
+		key    uint64
+		loaded *loadedGroup
+	}
+	entries := parallel.Map(slices.Concat(groupsByPart...), func(loaded *loadedGroup) sortEntry {
+		return sortEntry{uint64(loaded.first.diskIndex)<<32 | uint64(loaded.first.index), loaded}
 	})
-	return groups
+	slices.SortFunc(entries, func(a, b sortEntry) int { return cmp.Compare(a.key, b.key) })
+	return parallel.Map(entries, func(entry sortEntry) *loadedGroup { return entry.loaded })
 }
 
 // buildGroups writes only to the listed segments.
@@ -132,6 +138,7 @@ func (m *Manager) buildGroups(disks []*Disk, lists [][]loadedSegment) (groups []
 		}
 		if config.IsSettled() && !slices.Contains(loaded.stores[:], nil) {
 			loaded.group, loaded.key = newSharedGroup(config), config.BuildKey()
+			loaded.copysetKey = newCopysetKey(loaded.stores[0], loaded.stores[1], loaded.stores[2])
 		}
 	}
 	for _, list := range lists {
@@ -145,26 +152,42 @@ func (m *Manager) buildGroups(disks []*Disk, lists [][]loadedSegment) (groups []
 			loaded.segments = append(loaded.segments, id)
 		}
 	}
+	for _, loaded := range groups {
+		if g := loaded.group; g != nil {
+			g.sharing.segments, g.segmentID = loaded.segments, loaded.segments[0]
+		}
+	}
 	return groups
 }
 
 func (m *Manager) addLoadedGroups(groups []*loadedGroup) {
-	m.sharedGroups, m.copysets = make(map[record.SegmentKey]*group, len(groups)), make(map[copysetKey]*copyset, len(groups))
+	var shared, others []*loadedGroup
+	m.sharedGroups = make(map[record.SegmentKey]*group, len(groups))
 	for _, loaded := range groups {
-		g := loaded.group
-		if g == nil || m.sharedGroups[loaded.key] != nil {
-			for _, id := range loaded.segments {
-				m.loadSegment(id)
+		if loaded.group == nil || m.sharedGroups[loaded.key] != nil {
+			others = append(others, loaded)
+		} else {
+			m.sharedGroups[loaded.key], shared = loaded.group, append(shared, loaded)
+		}
+	}
+	parallel.RunAll(func() {
+		for _, loaded := range shared {
+			for slot, s := range loaded.stores {
+				loaded.group.linkStore(slot, s, replicaState{})
+				s.segmentCount += loaded.segmentCount
+				m.updateStoreOrder(s, loaded.load)
 			}
-			continue
+			m.addSegmentCounts(loaded.group, loaded.segmentCount)
 		}
-		m.sharedGroups[loaded.key], g.sharing.segments, g.segmentID = g, loaded.segments, loaded.segments[0]
-		for slot, s := range loaded.stores {
-			g.linkStore(slot, s, replicaState{})
-			s.segmentCount += loaded.segmentCount
-			m.updateStoreOrder(s, loaded.load)
+	}, func() {
+		m.copysets = make(map[copysetKey]*copyset, len(shared))
+		for _, loaded := range shared {
+			m.joinCopyset(loaded.group, loaded.copysetKey)
 		}
-		m.setCopyset(g, nil, nil)
-		m.addSegmentCounts(g, loaded.segmentCount)
+	})
+	for _, loaded := range others {
+		for _, id := range loaded.segments {
+			m.loadSegment(id)
+		}
 	}
 }
