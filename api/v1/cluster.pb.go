@@ -316,8 +316,10 @@ type ClusterStatus struct {
 	UnreachableVmCount  uint32 `protobuf:"varint,120,opt,name=unreachable_vm_count,json=unreachableVmCount,proto3" json:"unreachable_vm_count,omitempty"`
 	OpenMigrationCount  uint32 `protobuf:"varint,14,opt,name=open_migration_count,json=openMigrationCount,proto3" json:"open_migration_count,omitempty"`
 	SegmentCount        uint32 `protobuf:"varint,15,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
-	// Segments that lack three complete, responsive replicas in three failure domains.
+	// Segments that are not known to have three complete, responsive replicas in three failure domains.
 	DegradedSegmentCount uint32 `protobuf:"varint,16,opt,name=degraded_segment_count,json=degradedSegmentCount,proto3" json:"degraded_segment_count,omitempty"`
+	// Those of degraded_segment_count with no known problem, of which a store node has yet to report to a new leader.
+	UnreportedSegmentCount uint32 `protobuf:"varint,148,opt,name=unreported_segment_count,json=unreportedSegmentCount,proto3" json:"unreported_segment_count,omitempty"`
 	// Segments whose requests wait, because too few replicas can take them.
 	WaitingSegmentCount uint32 `protobuf:"varint,24,opt,name=waiting_segment_count,json=waitingSegmentCount,proto3" json:"waiting_segment_count,omitempty"`
 	// The counters below start at zero with each term.
@@ -507,6 +509,13 @@ func (x *ClusterStatus) GetSegmentCount() uint32 {
 func (x *ClusterStatus) GetDegradedSegmentCount() uint32 {
 	if x != nil {
 		return x.DegradedSegmentCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUnreportedSegmentCount() uint32 {
+	if x != nil {
+		return x.UnreportedSegmentCount
 	}
 	return 0
 }
@@ -1035,7 +1044,7 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
 	"\ais_self\x18\x04 \x01(\bR\x06isSelf\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xa3\n" +
+	"\x17GetClusterStatusRequest\"\xde\n" +
 	"\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
@@ -1061,7 +1070,8 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\x14unreachable_vm_count\x18x \x01(\rR\x12unreachableVmCount\x120\n" +
 	"\x14open_migration_count\x18\x0e \x01(\rR\x12openMigrationCount\x12#\n" +
 	"\rsegment_count\x18\x0f \x01(\rR\fsegmentCount\x124\n" +
-	"\x16degraded_segment_count\x18\x10 \x01(\rR\x14degradedSegmentCount\x122\n" +
+	"\x16degraded_segment_count\x18\x10 \x01(\rR\x14degradedSegmentCount\x129\n" +
+	"\x18unreported_segment_count\x18\x94\x01 \x01(\rR\x16unreportedSegmentCount\x122\n" +
 	"\x15waiting_segment_count\x18\x18 \x01(\rR\x13waitingSegmentCount\x12$\n" +
 	"\x0eapi_call_count\x18\x11 \x01(\x04R\fapiCallCount\x12&\n" +
 	"\x0fetcd_call_count\x18\x12 \x01(\x04R\retcdCallCount\x12(\n" +

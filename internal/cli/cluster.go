@@ -123,7 +123,13 @@ func addClusterFields(fields *table, status *apiv1.ClusterStatus) {
 	addRecordsFields(fields, status.Reconciliation)
 	fields.addField("Hosts", fmt.Sprintf("%d of %d connected, %d cordoned", status.ConnectedHostCount, status.HostCount, status.CordonedHostCount))
 	fields.addField("Store nodes", fmt.Sprintf("%d of %d connected", status.ConnectedStoreCount, status.StoreCount))
-	fields.addField("Disks", fmt.Sprintf("%d, with %d of %d segments degraded", status.DiskCount, status.DegradedSegmentCount, status.SegmentCount))
+	disks := fmt.Sprintf("%d, with %d of %d segments degraded", status.DiskCount, status.DegradedSegmentCount, status.SegmentCount)
+	if status.UnreportedSegmentCount > 0 {
+		// It must not match a script's search for "0 of N segments degraded".
+		disks = fmt.Sprintf("%d, with %d segments: %d not yet reported to the new leader, %d known to be degraded",
+			status.DiskCount, status.SegmentCount, status.UnreportedSegmentCount, status.DegradedSegmentCount-status.UnreportedSegmentCount)
+	}
+	fields.addField("Disks", disks)
 	vms := fmt.Sprintf("%d of %d running, %d paused, %d lost", status.RunningVmCount, status.VmCount, status.PausedVmCount, status.LostVmCount)
 	if status.UnreachableVmCount > 0 {
 		vms += fmt.Sprintf(", %d unreachable", status.UnreachableVmCount)

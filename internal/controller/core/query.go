@@ -29,6 +29,8 @@ func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 		HostCount: uint32(c.hostsByName.Len()), ConnectedHostCount: uint32(counts.connectedHosts), CordonedHostCount: uint32(c.Machines.GetCounts().Cordoned),
 		StoreCount: uint32(c.storage.GetStores().Len()), ConnectedStoreCount: uint32(storageCounts.ConnectedStores),
 		DiskCount: uint32(len(c.disks)), SegmentCount: uint32(storageCounts.Segments), DegradedSegmentCount: uint32(storageCounts.DegradedSegments), WaitingSegmentCount: uint32(storageCounts.WaitingSegments),
+		UnreportedSegmentCount: uint32(storageCounts.UnreportedSegments),
+
 		VmCount:        uint32(len(c.vms)),
 		RunningVmCount: uint32(counts.vmsByState[apiv1.VmState_VM_STATE_RUNNING]),
 		PausedVmCount:  uint32(counts.vmsByState[apiv1.VmState_VM_STATE_PAUSED]),

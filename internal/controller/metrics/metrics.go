@@ -67,7 +67,8 @@ func writeInventory(gauges telemetry.GaugeWriter, status *apiv1.ClusterStatus) {
 			status.DisconnectedVmCount - status.UnreachableVmCount})
 	gauges.Write("open_migrations", "Attempts that are not final.", float64(status.OpenMigrationCount))
 	gauges.Write("segments", "Segments of all disks.", float64(status.SegmentCount))
-	gauges.Write("degraded_segments", "Segments that lack three complete, responsive replicas in three failure domains.", float64(status.DegradedSegmentCount))
+	gauges.Write("degraded_segments", "Segments that lack three complete, responsive replicas in three failure domains.", float64(status.DegradedSegmentCount-status.UnreportedSegmentCount))
+	gauges.Write("unreported_segments", "Segments with no known problem, of which a store node has yet to report to a new leader.", float64(status.UnreportedSegmentCount))
 	gauges.Write("waiting_segments", "Segments whose requests wait, because too few replicas can take them.", float64(status.WaitingSegmentCount))
 }
 

@@ -5,6 +5,24 @@ import "time"
 // helloDeferralRetention exceeds the interval of a node's heartbeats, at each of which a gateway defers its Hello again.
 const helloDeferralRetention = 5 * time.Second
 
+// firstHelloTimeout covers the indexing of a large fleet, and the move of a frozen controller's nodes to the others.
+const firstHelloTimeout = 10 * time.Second
+
+// endHelloWaits makes the segments of the stores that have not reported to this leader in time count as degraded.
+func (m *Manager) endHelloWaits() {
+	timeout := m.config.DeadAfter
+	if !m.MayHaveDeferredHellos() {
+		timeout = min(timeout, firstHelloTimeout)
+	}
+	m.stores.Scan(func(_ string, s *Store) bool {
+		if s.isHelloAwaited && m.getTimeSince(s.absenceTime) >= timeout {
+			s.isHelloAwaited = false
+			m.queueGroupsOf(s)
+		}
+		return true
+	})
+}
+
 // NoteDeferredHellos reports that a gateway has connected nodes of which the leader does not know yet.
 func (m *Manager) NoteDeferredHellos() { m.helloDeferralTime = m.config.GetTime() }
 

@@ -74,7 +74,7 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64, key cells.
 
 // addGroup gives a segment its first group, which is not shared.
 func (m *Manager) addGroup(id segmentID) *group {
-	g := &group{Segment: id.disk.Segments[id.index], segmentID: id, isDegraded: true, isWaiting: true}
+	g := &group{Segment: id.disk.Segments[id.index], segmentID: id, groupHealth: unreportedHealth}
 	id.disk.groups[id.index], m.unsharedGroups[g] = g, true
 	m.addSegmentCounts(g, 1)
 	m.addReplacedCounts(g, 1)

@@ -23,7 +23,8 @@ type group struct {
 	sharing *sharing
 	copyset *copyset
 
-	isQueued, isBlocked, isDegraded, isWaiting bool
+	isQueued, isBlocked bool
+	groupHealth
 
 	replicas [learnerIndex + 1]replica
 	// formerReplicas are on stores that are not members.
@@ -39,7 +40,19 @@ type group struct {
 	move     *move
 	// unsignedBallots are those of this term and version that have proposed a successor without adopting one.
 	unsignedBallots []uint64
+	// lastSigned saves signatures, since a move sends each version to every member several times. It is nil in a shared group.
+	lastSigned *signedConfiguration
 }
+
+// groupHealth is what a group adds to Counts.
+type groupHealth struct {
+	isDegraded, isWaiting bool
+	// isUnreported is set if it is degraded only by stores whose first Hello is awaited, and isQuorumUnreported if it waits only for such stores.
+	isUnreported, isQuorumUnreported bool
+}
+
+// unreportedHealth is that of a group until it is first reconciled.
+var unreportedHealth = groupHealth{isDegraded: true, isWaiting: true, isUnreported: true, isQuorumUnreported: true}
 
 // replica is one member of a group. Its store is nil for an absent learner.
 type replica struct {
@@ -406,8 +419,11 @@ func (m *Manager) reconcileGroup(g *group) {
 
 func (m *Manager) updateHealth(g *group) {
 	m.addSegmentCounts(g, -g.countSegments())
-	g.isDegraded = g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount || g.hasDamage() || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
+	hasDefect := g.hasDamage() || g.findDomainPeer(0) != nil || g.findDomainPeer(1) != nil
+	g.isDegraded = hasDefect || g.countSlots((*replica).isHealthy) < vdisk.ReplicaCount
+	g.isUnreported = g.isDegraded && !hasDefect && g.countSlots(func(r *replica) bool { return r.store.isHelloAwaited || r.isHealthy() }) == vdisk.ReplicaCount
 	g.isWaiting = g.countSlots((*replica).canWrite) < vdisk.Quorum
+	g.isQuorumUnreported = g.isWaiting && g.countSlots(func(r *replica) bool { return r.store.isHelloAwaited || r.canWrite() }) >= vdisk.Quorum
 	m.addSegmentCounts(g, g.countSegments())
 }
 
@@ -417,8 +433,11 @@ func (m *Manager) addSegmentCounts(g *group, delta int) {
 	if g.isDegraded {
 		m.counts.DegradedSegments += delta
 	}
-	if g.isWaiting {
+	if g.isWaiting && !g.isQuorumUnreported {
 		m.counts.WaitingSegments += delta
+	}
+	if g.isUnreported {
+		m.counts.UnreportedSegments += delta
 	}
 }
 

@@ -48,6 +48,9 @@ type storeHealth struct {
 	isolatedCount int
 	reachableTime time.Time
 
+	// isHelloAwaited is set from the start of the term until its first Hello, or until its absence is certain.
+	isHelloAwaited bool
+
 	isMountMissing, isSlow, isFlapping, isUnreachable bool
 	// The replicas of a dead or failing store are replaced. Only the failing ones are capped.
 	isDead, isFailing bool
@@ -83,6 +86,8 @@ func (s *Store) describeProblem() string {
 		return "is refused: " + s.refusal
 	case !s.IsConnected() && s.AwaitedIncarnation != 0:
 		return "is disconnected since the records were restored; " + s.describeReportRemedy()
+	case s.isHelloAwaited:
+		return "is disconnected, or its report has not reached the new leader yet"
 	case !s.IsConnected():
 		return "is disconnected"
 	case s.isMountMissing:
@@ -123,7 +128,7 @@ func (m *Manager) isOutagePlanned(s *Store) bool {
 }
 
 func (m *Manager) noteSessionStart(s *Store) {
-	s.connectTime, s.heartbeatTime = m.config.GetTime(), time.Time{}
+	s.connectTime, s.heartbeatTime, s.isHelloAwaited = m.config.GetTime(), time.Time{}, false
 }
 
 func (m *Manager) noteSessionEnd(s *Store) {
@@ -174,6 +179,7 @@ func (m *Manager) checkHealth() {
 	elapsed := min(m.getTimeSince(m.healthCheckTime), 2*healthCheckInterval)
 	m.healthCheckTime = m.config.GetTime()
 	m.scheduleAfter(healthCheckInterval, m.checkHealth)
+	m.endHelloWaits()
 	m.logWaitingSegments()
 	m.updateCells()
 	stores := slices.DeleteFunc(m.stores.Values(), func(s *Store) bool { return !s.IsInService() })
@@ -276,7 +282,7 @@ func (m *Manager) logWaitingSegments() {
 	m.waitLogTime = m.config.GetTime()
 	m.stores.Scan(func(_ string, s *Store) bool {
 		for _, r := range s.replicas {
-			if m.loggedGroup != nil && m.loggedGroup.isWaiting {
+			if m.loggedGroup != nil && m.loggedGroup.isWaiting && !m.loggedGroup.isQuorumUnreported {
 				return false
 			}
 			m.loggedGroup = r.group

@@ -84,6 +84,8 @@ type Config struct {
 // Counts are kept current, so that the cluster's status needs no scan.
 type Counts struct {
 	ConnectedStores, Segments, DegradedSegments, WaitingSegments int
+	// UnreportedSegments are among DegradedSegments.
+	UnreportedSegments int
 }
 
 // Manager has the store nodes and the replica groups of one leader's term.
@@ -136,7 +138,7 @@ func New(config Config, stores []*record.Store) *Manager {
 	}
 	m.updateCells()
 	for _, value := range stores {
-		m.addStore(value)
+		m.addStore(value).isHelloAwaited = true
 	}
 	m.scheduleAfter(healthCheckInterval, m.checkHealth)
 	return m

@@ -35,6 +35,9 @@ const (
 	freedSpaceTimeout = time.Minute
 )
 
+// maxBacklogBytes is what one target rebuilds in about 17 minutes. A copyset with more per target gets another, or it would be the tail of a rebuild.
+const maxBacklogBytes = 256 << 30
+
 // move is the reservation for a replica that is being copied, or is proposed to be.
 type move struct {
 	// source is nil if the member that it replaces is gone.
@@ -121,12 +124,15 @@ func isStorePreferred(a, b *Store) bool {
 
 // updateStoreOrder changes the store's load, and its entry in the storeOrder of its cell.
 func (m *Manager) updateStoreOrder(s *Store, delta int64) {
-	order := m.listOrders(s.cellKey)[0]
+	order, isOrdered := m.listOrders(s.cellKey)[0], s.canWrite() && !s.IsRemoved
+	if delta == 0 && isOrdered == s.isOrdered {
+		return
+	}
 	if s.isOrdered {
 		order.Delete(s)
 	}
 	s.load += delta
-	if s.isOrdered = s.canWrite() && !s.IsRemoved; s.isOrdered {
+	if s.isOrdered = isOrdered; isOrdered {
 		s.tieBreaker = computeTieBreaker(s)
 		order.Set(s)
 	}
@@ -220,13 +226,18 @@ func (m *Manager) chooseTarget(g *group, slot int) *Store {
 	maxIncomingCount := m.config.MaxRebuilds
 	if first, _ := g.getPeers(slot); !first.store.hasFewCopysets() {
 		// The segments of a copyset stay together, and wait for their turn. A target takes one copyset at a time.
-		if s := m.findCopysetTarget(g, slot, hasSpace); s == nil {
-			maxIncomingCount = 1
-		} else if s.incomingCount < maxIncomingCount {
+		busyCount := 0
+		s := m.findCopysetTarget(g, slot, func(s *Store) bool {
+			if hasSpace(s) && s.incomingCount >= maxIncomingCount {
+				busyCount++
+				return false
+			}
+			return hasSpace(s)
+		})
+		if s != nil || busyCount > 0 && int64(g.copyset.segmentCount)*liveBytes <= int64(busyCount)*maxBacklogBytes {
 			return s
-		} else {
-			return nil
 		}
+		maxIncomingCount = 1
 	}
 	if len(orders) > 1 && m.findTarget(g, slot, orders[:1], func(s *Store) bool { return m.isPreferredTarget(s) && hasSpace(s) }) != nil {
 		// The segment waits for a slot in its own cell.

@@ -110,7 +110,7 @@ func (g *group) canShare() bool {
 }
 
 func newSharedGroup(config *record.Segment) *group {
-	return &group{Segment: config, sharing: &sharing{}, isDegraded: true, isWaiting: true}
+	return &group{Segment: config, sharing: &sharing{}, groupHealth: unreportedHealth}
 }
 
 // getOrAddSharedGroup returns the group for a settled configuration. A new one has no segment yet, and replicas with the zero state.
@@ -143,7 +143,7 @@ func (m *Manager) addSharedSegment(g *group, id segmentID) {
 func (m *Manager) shareGroup(g *group) {
 	shared := m.getOrAddSharedGroup(g.Segment)
 	if shared.countSegments() == 0 {
-		shared.isDegraded, shared.isWaiting, shared.hasCheckedVoters = g.isDegraded, g.isWaiting, true
+		shared.groupHealth, shared.hasCheckedVoters = g.groupHealth, true
 		for slot := range shared.getVoters() {
 			shared.replicas[slot].replicaState = getSteadyState(g.Version)
 		}
@@ -171,7 +171,7 @@ func (m *Manager) splitSegment(id segmentID) *group {
 	if !shared.isShared() {
 		return shared
 	}
-	g := &group{Segment: shared.Segment, segmentID: id, isDegraded: shared.isDegraded, isWaiting: shared.isWaiting, hasCheckedVoters: shared.hasCheckedVoters}
+	g := &group{Segment: shared.Segment, segmentID: id, groupHealth: shared.groupHealth, hasCheckedVoters: shared.hasCheckedVoters}
 	id.getState().liveBytes, id.getState().hasLiveBytes = id.getLiveBytes(), true
 	id.disk.groups[id.index], m.unsharedGroups[g] = g, true
 	shared.copyset.segmentCount--

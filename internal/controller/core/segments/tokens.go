@@ -2,6 +2,7 @@ package segments
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"drainless/internal/controller/record"
@@ -9,8 +10,22 @@ import (
 	"drainless/internal/store/wire"
 )
 
+// signedConfiguration is a token and its claim.
+type signedConfiguration struct {
+	config vdisk.SegmentConfig
+	token  []byte
+}
+
+// signConfiguration returns a token that the caller must not modify.
 func (m *Manager) signConfiguration(id segmentID) []byte {
-	return vdisk.SignToken(m.config.Signer, id.disk.BuildConfiguration(int(id.index)))
+	g, config := id.getGroup(), id.disk.BuildConfiguration(int(id.index))
+	if g.isShared() {
+		return vdisk.SignToken(m.config.Signer, config)
+	}
+	if g.lastSigned == nil || g.lastSigned.config != config {
+		g.lastSigned = &signedConfiguration{config, slices.Clip(vdisk.SignToken(m.config.Signer, config))}
+	}
+	return g.lastSigned.token
 }
 
 // BuildConfiguration returns what the token of one segment says.
