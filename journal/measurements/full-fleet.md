@@ -33,3 +33,7 @@ The [figures](published-fleet.md#figures) are of the third run. The bound of 768
 3. The store nodes' Hellos take over a minute after a failover. The rebuild waits for them, and the wave also completed few migrations meanwhile; whether that was its stage or the Hellos is not known.
 4. The rebuild slowed from about 1,000 to 100 segments a second once the wave's largest stage began, with 30,000 left. Suspect the leader's lock, the 2,560 retries a second of blocked groups, and the one copyset at a time of each target. Signing is 30% of the leader's time, and it signs one configuration about eight times in a move.
 5. Collection is a quarter of the controllers' CPU time, some of it on idle processors.
+
+## The question for a machine of its own
+
+Does the full fleet finish its wave, its rebuild and its ten minutes, and what does the leader wait for meanwhile? The run needs 32 cores for 30 minutes, and on a shared machine the simulated hosts miss their heartbeats. One machine of 32 cores and 64 GiB is the smallest that can answer.

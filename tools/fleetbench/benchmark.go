@@ -173,6 +173,12 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 		return fmt.Errorf("seed etcd: %w", err)
 	}
 	b.vmCount, seeded.records = seeded.vmCount+guestsPerHost*b.realHostCount, nil
+	// The seeding leaves over 20 GiB of garbage, which the controllers need.
+	filler.Wait()
+	debug.FreeOSMemory()
+	// A collection of the simulated fleet takes every CPU from the controllers, so it waits for a limit.
+	debug.SetMemoryLimit(int64(garbage.GetLiveBytes())*3/2 + 1<<30)
+	debug.SetGCPercent(-1)
 
 	b.printProgress("starting the controllers")
 	b.cluster, err = cluster.Start(cluster.Config{
@@ -194,11 +200,6 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	if err := b.createRealVMs(ctx); err != nil {
 		return err
 	}
-	filler.Wait()
-	debug.FreeOSMemory()
-	// A collection of the simulated fleet takes every CPU from the controllers, so it waits for a limit.
-	debug.SetMemoryLimit(int64(garbage.GetLiveBytes())*2 + 1<<30)
-	debug.SetGCPercent(-1)
 	go b.fleet.Run(ctx)
 	b.printProgress("connecting the simulated nodes")
 	if err := b.connectNodes(ctx, seeded.stores); err != nil {

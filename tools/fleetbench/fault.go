@@ -37,7 +37,8 @@ func (b *benchmark) runFaultyWave(ctx context.Context) error {
 
 // killLeaders kills the leader twice during the wave of waveCtx, and appends to kills.
 func (b *benchmark) killLeaders(ctx, waveCtx context.Context, kills *[]interval) error {
-	for _, share := range []float64{0.2, 0.6} {
+	// With the default stages, each share is in the middle of a stage's drain, so that migrations are due after the kill.
+	for _, share := range []float64{0.1, 0.6} {
 		if err := b.waitForMigrationCount(waveCtx, uint32(share*vmsPerHost*float64(b.getWaveHostCount()))); err != nil {
 			return err
 		}
@@ -58,6 +59,11 @@ func (b *benchmark) killLeaders(ctx, waveCtx context.Context, kills *[]interval)
 		if err := leader.Start(ctx); err != nil {
 			return err
 		}
+		err = b.waitForStatus(ctx, "the store nodes' reports", func(status *apiv1.ClusterStatus) bool { return status.UnreportedSegmentCount == 0 })
+		if err != nil {
+			return err
+		}
+		printFigure("from a kill to every store node's report", "%.1f s", time.Since(kill.start).Seconds())
 	}
 	return nil
 }

@@ -1,5 +1,5 @@
 // Command fleetbench runs patch waves on real controllers with embedded etcd, over a
-// large simulated fleet and a few real hosts. See docs/waves.md.
+// large simulated fleet and a few real hosts. See docs/development/other-benchmarks.md.
 package main
 
 import (
@@ -49,7 +49,7 @@ func run() error {
 	flag.StringVar(&s.directory, "directory", "", "directory for etcd's data and the logs, which is kept (default: a temporary one)")
 	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
 	flag.DurationVar(&s.sustainTime, "sustain-time", 10*time.Minute, "how long the wave over all hosts runs")
-	flag.Float64Var(&s.timeScale, "time-scale", 10, "divisor of the rebuilds, and of the reboots, pre-copies, health period and crash delay in the staged waves")
+	flag.Float64Var(&s.timeScale, "time-scale", 5, "divisor of the rebuilds, and of the reboots, pre-copies, health period and crash delay in the staged waves")
 	flag.StringVar(&s.stepNames, "steps", allStepNames, "the measurements to run, in order")
 	flag.Parse()
 	switch {

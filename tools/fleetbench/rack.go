@@ -58,7 +58,7 @@ func (b *benchmark) runRackWave(ctx context.Context) error {
 	setup := b.newDefaultSetup(3)
 	setup.companion = func(waveCtx context.Context) error {
 		// The rebuild then spans the first kill.
-		if err := b.waitForMigrationCount(waveCtx, uint32(0.15*vmsPerHost*float64(b.getWaveHostCount()))); err != nil {
+		if err := b.waitForMigrationCount(waveCtx, uint32(0.07*vmsPerHost*float64(b.getWaveHostCount()))); err != nil {
 			return err
 		}
 		rebuilder.Go(func() error {
@@ -82,6 +82,9 @@ func (b *benchmark) runRackWave(ctx context.Context) error {
 		return err
 	}
 	if err := b.printStages(ctx, result); err != nil {
+		return err
+	}
+	if err := b.printPhases(ctx, result); err != nil {
 		return err
 	}
 	if err := b.printFailovers(ctx, result, kills); err != nil {

@@ -30,10 +30,10 @@ func (s settings) getUnscaledMinutes(nanoseconds int64) float64 {
 }
 
 // newDefaultSetup returns a wave whose policy has every default, apart from the scaled health period.
-func (b *benchmark) newDefaultSetup(index int) waveSetup {
+func (s settings) newDefaultSetup(index int) waveSetup {
 	return waveSetup{
-		index: index, flags: []string{fmt.Sprint("--health-period=", b.scaleTime(defaultHealthPeriod))},
-		transferPerGibibyte: b.scaleTime(realTransferPerGibibyte), rebootTime: b.scaleTime(realRebootTime),
+		index: index, flags: []string{fmt.Sprint("--health-period=", s.scaleTime(defaultHealthPeriod))},
+		transferPerGibibyte: s.scaleTime(realTransferPerGibibyte), rebootTime: s.scaleTime(realRebootTime),
 	}
 }
 

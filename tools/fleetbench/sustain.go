@@ -15,10 +15,13 @@ import (
 // fleetPatchMinutes is the target for a wave over all hosts.
 const fleetPatchMinutes = 4 * 60
 
+// sustainTimeScale makes a host's cycle last about a minute, so that each minute offers more than the target.
+const sustainTimeScale = 10
+
 // runFleetWave runs the first -sustain-time of a wave over all hosts, and aborts it.
 func (b *benchmark) runFleetWave(ctx context.Context) error {
-	fmt.Printf("Wave 7: all hosts, a hundredth at a time, for %s; reboots and pre-copies run %g times as fast\n", b.sustainTime, b.timeScale)
-	setup, probes := b.newDefaultSetup(0), b.buildProbes()
+	fmt.Printf("Wave 7: all hosts, a hundredth at a time, for %s; reboots and pre-copies run %d times as fast\n", b.sustainTime, sustainTimeScale)
+	setup, probes := settings{timeScale: sustainTimeScale}.newDefaultSetup(0), b.buildProbes()
 	setup.hasAllHosts, setup.flags = true, append(setup.flags, fmt.Sprint("--max-hosts=", b.hostCount/100+1), fmt.Sprint("--first-stage=", b.hostCount+1))
 	var minuteCounts []uint32
 	setup.companion = func(waveCtx context.Context) error {
