@@ -35,8 +35,8 @@ type host struct {
 
 func (h *host) hasLostBoot(bootID uint64) bool { return ownership.HasLostBoot(h.GetRecord(), bootID) }
 
-// NoteDeferredHellos reports that a gateway has connected nodes of which the leader does not know yet.
-func (c *Core) NoteDeferredHellos() { c.storage.NoteDeferredHellos() }
+// RecordDeferredHellos reports that a gateway has connected nodes of which the leader does not know yet.
+func (c *Core) RecordDeferredHellos() { c.storage.RecordDeferredHellos() }
 
 // getOrAddHost also serves names that only the replicas or another host know,
 // so that an operator can confirm such a host down.
@@ -55,7 +55,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	c.applyNetworkStatuses(h, hello.NetworkStatuses)
 	c.scheduler.ApplyHelloVMMs(h.schedule, hello)
 	c.hostsByName.Set(name, h)
-	c.noteNodeTerm(name, func() record.Record { return h.GetRecord() }, hello.HighestTerm)
+	c.applyNodeTerm(name, func() record.Record { return h.GetRecord() }, hello.HighestTerm)
 	c.grants.AdvanceUnreportedHost()
 	for _, report := range hello.Copies {
 		c.applyCopyReport(h, report)

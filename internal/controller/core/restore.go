@@ -74,9 +74,9 @@ func (c *Core) withdrawConfirmation(h *host, bootID uint64) {
 	}
 }
 
-// noteNodeTerm handles the highest term that a node enforces. No new term could exceed one that is ahead of the
+// applyNodeTerm handles the highest term that a node enforces. No new term could exceed one that is ahead of the
 // clock, so that is adopted. A deposed leader cannot commit the write, so its commands never get the term.
-func (c *Core) noteNodeTerm(nodeName string, getNode func() record.Record, term uint64) {
+func (c *Core) applyNodeTerm(nodeName string, getNode func() record.Record, term uint64) {
 	switch {
 	case term > max(c.config.Term, uint64(c.clock.Now().UnixMilli())):
 		c.config.Logger.Warn("a node enforces a term from the future; using it for commands", "name", nodeName, "term", term)

@@ -44,7 +44,7 @@ func (c *Core) loadStores(records []record.Record) {
 
 // ConnectStore answers the Hello that starts session.
 func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHello) {
-	c.noteNodeTerm(name, func() record.Record { return c.storage.GetOrAddStore(name).Store }, hello.HighestTerm)
+	c.applyNodeTerm(name, func() record.Record { return c.storage.GetOrAddStore(name).Store }, hello.HighestTerm)
 	c.storage.ConnectStore(name, uint64(session), hello)
 	c.Snapshots.ConnectStore(name, uint64(session))
 }

@@ -45,8 +45,8 @@ func (e *Election) CheckRecordSpace() error {
 	return nil
 }
 
-// noteWrites estimates the growth until the next measureSpace. The database's pages may be half empty.
-func (e *Election) noteWrites(changes []record.Change) {
+// recordWrites estimates the growth until the next measureSpace. The database's pages may be half empty.
+func (e *Election) recordWrites(changes []record.Change) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, change := range changes {

@@ -87,7 +87,7 @@ func (t *Term) CommitLineage(ctx context.Context, lineage *record.Lineage, chang
 	}
 	t.leaderRevision, t.leaderValue = revision, value
 	t.election.setLeader(leadership)
-	t.election.noteWrites(changes)
+	t.election.recordWrites(changes)
 	return nil
 }
 

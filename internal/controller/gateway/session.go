@@ -86,7 +86,7 @@ func serveNode[Message, Command any](g *Gateway, role pki.Role, stream grpc.Bidi
 	defer cancel(nil)
 	s := &session[Message, Command]{gateway: g, node: identity.Name, role: role, stamp: nodelink.GetStamp(ctx), stream: stream, cancel: cancel, mirror: state}
 	s.certificate = transport.GetPeerCertificate(ctx)
-	s.expectsPosition, s.canWitness = s.position.NoteStream(ctx), nodelink.CanWitness(ctx)
+	s.expectsPosition, s.canWitness = s.position.RecordStream(ctx), nodelink.CanWitness(ctx)
 	g.mutex.Lock()
 	g.lastSession++
 	s.id = g.lastSession

@@ -171,7 +171,7 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 			link.isBehind = envelope.GetGatewayHealth().IsBehind
 			l.updateControllerHealth(link.controller)
 			if envelope.GetGatewayHealth().HasDeferredHellos {
-				l.core.NoteDeferredHellos()
+				l.core.RecordDeferredHellos()
 			}
 		case sender == nil:
 		case envelope.Body == nil:

@@ -41,9 +41,9 @@ func (t *PositionTracker) GetPosition() *nodepb.LogPosition {
 	return t.highest
 }
 
-// NoteStream follows the position of the node whose stream a controller serves in ctx,
+// RecordStream follows the position of the node whose stream a controller serves in ctx,
 // and reports whether that node expects positions in the answers to its heartbeats.
-func (t *PositionTracker) NoteStream(ctx context.Context) bool {
+func (t *PositionTracker) RecordStream(ctx context.Context) bool {
 	values, position := metadata.ValueFromIncomingContext(ctx, positionKey), &nodepb.LogPosition{}
 	if len(values) == 0 || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal([]byte(values[0]), position) != nil {
 		return false

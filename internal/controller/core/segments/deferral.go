@@ -23,8 +23,8 @@ func (m *Manager) endHelloWaits() {
 	})
 }
 
-// NoteDeferredHellos reports that a gateway has connected nodes of which the leader does not know yet.
-func (m *Manager) NoteDeferredHellos() { m.helloDeferralTime = m.config.GetTime() }
+// RecordDeferredHellos reports that a gateway has connected nodes of which the leader does not know yet.
+func (m *Manager) RecordDeferredHellos() { m.helloDeferralTime = m.config.GetTime() }
 
 // MayHaveDeferredHellos reports whether the absence of a node may be only the leader's backlog.
 func (m *Manager) MayHaveDeferredHellos() bool {

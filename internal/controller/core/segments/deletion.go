@@ -6,11 +6,11 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
-// noteDeletedDisk applies the report of s that it has deleted d, which may be nil. Only outdated records
+// recordDeletedDisk applies the report of s that it has deleted d, which may be nil. Only outdated records
 // still have such a disk. Once a quorum of a segment has deleted it, its record stays for an operator
 // to delete, and no store node depends on it. A deletion may have reached only a minority, and the
 // other voters may have taken writes since the restore, so until then s is only a member to replace.
-func (m *Manager) noteDeletedDisk(s *Store, d *Disk) {
+func (m *Manager) recordDeletedDisk(s *Store, d *Disk) {
 	if d == nil || d.isDeleted {
 		return
 	}

@@ -25,8 +25,8 @@ func (id segmentID) getNextGeneration() uint32 {
 	return vdisk.GetGeneration(g.Version) + 1
 }
 
-// noteReportedDirectory follows an admitted Hello. remembered is the earlier position of its incarnation, or nil.
-func (m *Manager) noteReportedDirectory(s *Store, remembered *nodepb.StorePosition, hello *nodepb.StoreHello) {
+// applyReportedDirectory follows an admitted Hello. remembered is the earlier position of its incarnation, or nil.
+func (m *Manager) applyReportedDirectory(s *Store, remembered *nodepb.StorePosition, hello *nodepb.StoreHello) {
 	if s.Position.Incarnation == s.AwaitedIncarnation || remembered == nil && m.hasCurrentVoter(hello) {
 		s.edit().AwaitedIncarnation = 0
 	}

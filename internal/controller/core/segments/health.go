@@ -127,11 +127,11 @@ func (m *Manager) isOutagePlanned(s *Store) bool {
 	return m.isInMaintenance(s) || m.config.IsStoreRebooting(s.Name)
 }
 
-func (m *Manager) noteSessionStart(s *Store) {
+func (m *Manager) recordSessionStart(s *Store) {
 	s.connectTime, s.heartbeatTime, s.isHelloAwaited = m.config.GetTime(), time.Time{}, false
 }
 
-func (m *Manager) noteSessionEnd(s *Store) {
+func (m *Manager) recordSessionEnd(s *Store) {
 	if !s.isMountMissing {
 		s.absenceTime = m.config.GetTime()
 	}
@@ -149,11 +149,11 @@ func (m *Manager) setHeartbeat(s *Store, heartbeat *nodepb.StoreHeartbeat) {
 	s.unreportedFreedBytes, s.departingBytes = max(s.unreportedFreedBytes-freedBytes, 0), max(s.departingBytes-freedBytes, 0)
 	s.heartbeat, s.heartbeatTime = heartbeat, m.config.GetTime()
 	if heartbeat.IsFull != previous.GetIsFull() || (heartbeat.DiskError == "") != (previous.GetDiskError() == "") {
-		m.noteHealthChange(s)
+		m.applyHealthChange(s)
 	}
 }
 
-func (m *Manager) noteHealthChange(s *Store) {
+func (m *Manager) applyHealthChange(s *Store) {
 	if problem := s.describeProblem(); problem != "" {
 		m.config.Logger.Warn("a store node is unhealthy", "store", s.Name, "problem", problem, "segments", s.segmentCount)
 	} else {
@@ -243,7 +243,7 @@ func (m *Manager) compareWithPeers(s *Store, medianStalledTime time.Duration, me
 	if isSlow != s.isSlow || isFlapping != s.isFlapping {
 		s.isSlow, s.isFlapping, s.edit().WasSlow, s.edit().WasFlapping = isSlow, isFlapping, isSlow, isFlapping
 		m.config.EndWrite()
-		m.noteHealthChange(s)
+		m.applyHealthChange(s)
 	}
 }
 

@@ -17,18 +17,18 @@ import (
 // maxFormerIncarnations bounds those that no configuration names.
 const maxFormerIncarnations = 16
 
-// verdict compares a Hello with what the controller remembers of its incarnation.
-type verdict uint8
+// admissionResult compares a Hello with what the controller remembers of its incarnation.
+type admissionResult uint8
 
 const (
-	verdictCurrent verdict = iota
-	// verdictLate is for a Hello that later messages of the same process have overtaken.
-	verdictLate
-	// verdictUndecided is for a node that reports no boot ids, whose Hello is either late
+	admissionCurrent admissionResult = iota
+	// admissionLate is for a Hello that later messages of the same process have overtaken.
+	admissionLate
+	// admissionUndecided is for a node that reports no boot ids, whose Hello is either late
 	// or from a copy of the directory as the previous process found it. Its peers decide.
-	verdictUndecided
-	// verdictRolledBack is for a process that started without a position that another has reported.
-	verdictRolledBack
+	admissionUndecided
+	// admissionRolledBack is for a process that started without a position that another has reported.
+	admissionRolledBack
 )
 
 // getBootID returns zero for a node of a release without boot ids.
@@ -55,12 +55,12 @@ func (s *Store) findIncarnation(incarnation uint64) *record.FormerIncarnation {
 	return nil
 }
 
-func judgeHello(s *Store, remembered *record.FormerIncarnation, hello *nodepb.StoreHello) verdict {
+func classifyHello(s *Store, remembered *record.FormerIncarnation, hello *nodepb.StoreHello) admissionResult {
 	if remembered == nil {
 		if s != nil && slices.Contains(s.RetiredIncarnations, hello.Position.GetIncarnation()) {
-			return verdictRolledBack
+			return admissionRolledBack
 		}
-		return verdictCurrent
+		return admissionCurrent
 	}
 	witnessed := remembered.Position
 	hasBootIDs := witnessed.BootId != 0 && len(hello.Boots) > 0
@@ -69,15 +69,15 @@ func judgeHello(s *Store, remembered *record.FormerIncarnation, hello *nodepb.St
 	switch {
 	case !isSameProcess && lacksPosition(hello, witnessed),
 		witnessed != s.Position && testhook.IsMutated(testhook.RetireFormerIncarnations):
-		return verdictRolledBack
+		return admissionRolledBack
 	case !isSameProcess || hello.Position.GetLogPosition() >= witnessed.LogPosition:
-		return verdictCurrent
+		return admissionCurrent
 	case testhook.IsMutated(testhook.BelieveLateHello):
-		return verdictRolledBack
+		return admissionRolledBack
 	case hasBootIDs:
-		return verdictLate
+		return admissionLate
 	}
-	return verdictUndecided
+	return admissionUndecided
 }
 
 // lacksPosition reports whether the sender of hello cannot descend from the process that reported witnessed.
@@ -94,7 +94,7 @@ func lacksPosition(hello *nodepb.StoreHello, witnessed *nodepb.StorePosition) bo
 }
 
 // findRefusalCause returns why the sender of hello may not act as store name, or "".
-func (m *Manager) findRefusalCause(name string, hello *nodepb.StoreHello, result verdict) string {
+func (m *Manager) findRefusalCause(name string, hello *nodepb.StoreHello, result admissionResult) string {
 	if owner := m.incarnations[hello.Position.GetIncarnation()]; owner != nil && owner.Name != name {
 		return fmt.Sprintf("the data directory of store node %s belongs to %s, or is a copy of that node's; use the credentials of %[2]s, or an empty directory", name, owner.Name)
 	}
@@ -104,7 +104,7 @@ func (m *Manager) findRefusalCause(name string, hello *nodepb.StoreHello, result
 	}
 	switch difference := origin.Compare(s.Origin, hello.Origin); {
 	case difference == "":
-	case result == verdictRolledBack:
+	case result == admissionRolledBack:
 		return fmt.Sprintf("store node %s runs %s, on an outdated copy of its data directory; start the original, or use an empty directory", name, difference)
 	default:
 		return fmt.Sprintf("store node %s runs %s, where another process with its certificate may still run; issue its own certificate or, once that process has certainly ended, run `store confirm-down %[1]s`",

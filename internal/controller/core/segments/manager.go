@@ -90,7 +90,7 @@ type Counts struct {
 
 // Manager has the store nodes and the replica groups of one leader's term.
 type Manager struct {
-	// helloDeferralTime is that of the latest NoteDeferredHellos.
+	// helloDeferralTime is that of the latest RecordDeferredHellos.
 	helloDeferralTime time.Time
 
 	config Config

@@ -63,6 +63,6 @@ func (m *Manager) checkIsolation(s *Store) {
 	}
 	if isUnreachable := m.getTimeSince(s.reachableTime) >= isolationTimeout; isUnreachable != s.isUnreachable {
 		s.isUnreachable = isUnreachable
-		m.noteHealthChange(s)
+		m.applyHealthChange(s)
 	}
 }

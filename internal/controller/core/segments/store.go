@@ -117,21 +117,21 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	defer m.config.EndWrite()
 	s, _ := m.stores.Get(name)
 	remembered := s.findIncarnation(hello.Position.GetIncarnation())
-	verdict := judgeHello(s, remembered, hello)
+	result := classifyHello(s, remembered, hello)
 	reports := m.filterReports(s, hello)
-	switch cause := m.findRefusalCause(name, hello, verdict); {
+	switch cause := m.findRefusalCause(name, hello, result); {
 	case cause != "":
 		m.refuseStore(name, session, cause)
 		return
-	case verdict == verdictRolledBack:
+	case result == admissionRolledBack:
 		testhook.MarkBranch("controller.store_rolled_back")
 		m.config.Logger.Warn("a store process lacks a position that its node has reported; if it still runs, it was rolled back",
 			"store", name, "remembered", remembered.GetPosition().String(), "recovered", hello.RecoveredPosition.String())
 		m.sendAdmission(session, true, nil)
 		return
-	case verdict != verdictCurrent && s.IsConnected():
+	case result != admissionCurrent && s.IsConnected():
 		return
-	case verdict != verdictUndecided:
+	case result != admissionUndecided:
 		m.sendAdmission(session, false, m.listOutdatedSegments(s, reports))
 	}
 
@@ -146,9 +146,9 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	s.session, s.refusal, s.reportedMountPoint, s.edit().IsConfirmedDown = session, "", hello.MountPoint, false
 	m.counts.ConnectedStores++
 	m.config.NotifyStore(s)
-	m.noteSessionStart(s)
+	m.recordSessionStart(s)
 	m.checkMountPoint(s, hello)
-	m.noteReportedDirectory(s, remembered.GetPosition(), hello)
+	m.applyReportedDirectory(s, remembered.GetPosition(), hello)
 	m.savePosition(s)
 	m.updateStoreOrder(s, 0)
 	m.queueGroupsOf(s)
@@ -190,7 +190,7 @@ func (m *Manager) DisconnectStore(name string) {
 	s.orphans, s.lastOrphans = nil, s.orphans
 	m.counts.ConnectedStores--
 	m.config.NotifyStore(s)
-	m.noteSessionEnd(s)
+	m.recordSessionEnd(s)
 	m.updateStoreOrder(s, 0)
 	for _, r := range s.replicas {
 		r.replicaState = replicaState{}
@@ -230,7 +230,7 @@ func (m *Manager) applyReports(s *Store, reports []*nodepb.SegmentReport) {
 	for _, report := range reports {
 		switch d := m.disks[report.DiskId]; {
 		case report.IsDiskDeleted:
-			m.noteDeletedDisk(s, d)
+			m.recordDeletedDisk(s, d)
 		case d != nil && int(report.Index) < len(d.groups):
 			m.applyReport(s, segmentID{d, report.Index}, report)
 		case d != nil:

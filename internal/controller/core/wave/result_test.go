@@ -199,7 +199,7 @@ func TestUnreportedStallCountsAgainstTheBudget(t *testing.T) {
 
 func deferHellos(c *coretest.Cluster, duration time.Duration) {
 	for range duration / time.Second {
-		c.Term.Apply((*core.Core).NoteDeferredHellos)
+		c.Term.Apply((*core.Core).RecordDeferredHellos)
 		c.Sleep(time.Second)
 	}
 }

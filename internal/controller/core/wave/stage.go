@@ -86,7 +86,7 @@ func (s *Scheduler) advanceStage(w *Wave) {
 	needsProofs := !w.isStageFinal() && w.getStageRoom() == 0
 	for _, member := range patch.unproven.Values() {
 		if s.checkProof(member); isActive && (needsProofs || member.gatesStage()) && member.Proof == proofPending && member.proofStart.IsZero() {
-			s.requireCanary(member)
+			s.ensureCanary(member)
 		} else {
 			member.timeoutStart = s.clock.Now()
 		}
@@ -153,8 +153,8 @@ func (s *Scheduler) checkProof(member *Member) {
 	}
 }
 
-// requireCanary moves one VM of a queued host to a patched host that has none to prove it.
-func (s *Scheduler) requireCanary(member *Member) {
+// ensureCanary moves one VM of a queued host to a patched host that has none to prove it.
+func (s *Scheduler) ensureCanary(member *Member) {
 	h, w := member.host, member.wave
 	if member.timeoutStart.IsZero() || h.incomingSlotCount > 0 {
 		member.timeoutStart = s.clock.Now()
