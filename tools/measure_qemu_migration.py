@@ -17,8 +17,9 @@ from pathlib import Path
 from typing import Any
 
 GIB = 1 << 30
-# The firmware uses only memory below this offset and at the end of the first 2 GiB, and stays idle afterwards.
-FILL_START_BYTES = 16 << 20
+PAGE_BYTES = 4096
+# The firmware uses only this much at the start of memory and at the end of the first 2 GiB.
+FIRMWARE_BYTES = 32 << 20
 BLOCK_BYTES = 16 << 20
 PAUSE_PARTS = ("self_stop", "stop", "transfer", "load", "commit")
 
@@ -53,13 +54,19 @@ def get_cpu_seconds(process: Path) -> float:
     return sum(map(int, (process / "stat").read_text().rpartition(")")[2].split()[11:13])) / os.sysconf("SC_CLK_TCK")
 
 
+def is_idle(process: Path) -> bool:
+    start_seconds = get_cpu_seconds(process)
+    time.sleep(1)
+    return get_cpu_seconds(process) - start_seconds < 0.3
+
+
 def find_memory(qemu: Path) -> Path:
     return next(path for path in (qemu / "fd").iterdir() if "memory-backend-memfd" in os.readlink(path))
 
 
 def list_fill_offsets(memory_bytes: int) -> list[int]:
-    firmware_offset = min(memory_bytes, 2 * GIB) - BLOCK_BYTES
-    return [offset for offset in range(FILL_START_BYTES, memory_bytes, BLOCK_BYTES) if offset != firmware_offset]
+    low_bytes = min(memory_bytes, 2 * GIB)
+    return [*range(FIRMWARE_BYTES, low_bytes - FIRMWARE_BYTES, BLOCK_BYTES), *range(low_bytes, memory_bytes, BLOCK_BYTES)]
 
 
 def fill_memory(qemu: Path, memory_bytes: int) -> None:
@@ -69,12 +76,14 @@ def fill_memory(qemu: Path, memory_bytes: int) -> None:
             os.pwrite(memory.fileno(), random_bytes[index:index + BLOCK_BYTES], offset)
 
 
-def compute_checksum(qemu: Path, memory_bytes: int) -> int:
-    checksum = 0
+def compute_checksums(qemu: Path, memory_bytes: int) -> dict[int, int]:
+    """Returns the checksum of each filled page, by offset."""
+    checksums = {}
     with find_memory(qemu).open("rb", buffering=0) as memory:
         for offset in list_fill_offsets(memory_bytes):
-            checksum = zlib.crc32(os.pread(memory.fileno(), BLOCK_BYTES, offset), checksum)
-    return checksum
+            block = memoryview(os.pread(memory.fileno(), BLOCK_BYTES, offset))
+            checksums.update((offset + start, zlib.crc32(block[start:start + PAGE_BYTES])) for start in range(0, BLOCK_BYTES, PAGE_BYTES))
+    return checksums
 
 
 def format_attempt(migration: dict[str, Any], memory_gib: float, cpu_seconds: list[float]) -> str:
@@ -96,7 +105,6 @@ def measure_attempts(options: argparse.Namespace, cluster_directory: str) -> Non
                   *(["--cpu-model=host"] if options.accelerator == "kvm" else []), *guest_flags)
     if options.linux:
         wait_until(lambda: "guest ready" in run_drainless("vm", "console", "guest"))
-    time.sleep(options.settle_seconds)
     agents = [next(list_processes(cluster_directory, "host\0run", f"/host-{index}")) for index in range(2)]
     runtime_directories = [next(flag for flag in (agent / "cmdline").read_text().split("\0") if flag.startswith("--runtime-directory=")).partition("=")[2]
                            for agent in agents]
@@ -104,9 +112,10 @@ def measure_attempts(options: argparse.Namespace, cluster_directory: str) -> Non
     def list_qemus(host_index: int) -> list[Path]:
         return list(list_processes("memory-backend", runtime_directories[host_index] + "/copies/"))
 
+    wait_until(lambda: is_idle(list_qemus(0)[0]))
     if options.fill:
         fill_memory(list_qemus(0)[0], memory_bytes)
-        expected_checksum = compute_checksum(list_qemus(0)[0], memory_bytes)
+        expected_checksums = compute_checksums(list_qemus(0)[0], memory_bytes)
     source = 0
     for _ in range(options.count):
         processes = [list_qemus(source)[0], agents[source], agents[1 - source]]
@@ -125,8 +134,10 @@ def measure_attempts(options: argparse.Namespace, cluster_directory: str) -> Non
             source = 1 - source
         wait_until(lambda: not list_qemus(1 - source))
         time.sleep(options.interval_seconds)
-    if options.fill and compute_checksum(list_qemus(source)[0], memory_bytes) != expected_checksum:
-        raise SystemExit("the guest's memory has changed")
+    if options.fill:
+        checksums = compute_checksums(list_qemus(source)[0], memory_bytes)
+        if changed_offsets := [offset for offset, checksum in checksums.items() if checksum != expected_checksums[offset]]:
+            raise SystemExit(f"{len(changed_offsets)} pages of the guest's memory have changed, from offset {changed_offsets[0]:#x} to {changed_offsets[-1]:#x}")
 
 
 def main() -> None:
@@ -141,7 +152,6 @@ def main() -> None:
     parser.add_argument("--gib", type=float, default=0.25)
     for name, default in ("vcpus", 1), ("disks", 1), ("queues", 1), ("count", 5):
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--settle-seconds", type=float, default=2)
     parser.add_argument("--interval-seconds", type=float, default=0.2)
     parser.add_argument("migrate_flags", nargs="*", help="flags of `vm migrate`, after --")
     options = parser.parse_args()
