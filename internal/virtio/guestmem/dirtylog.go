@@ -99,6 +99,15 @@ func (l *DirtyLog) CountPages() uint64 {
 	return uint64(pageCount)
 }
 
+// MoveTo clears the log and marks its dirty pages in target, which has the same size.
+func (l *DirtyLog) MoveTo(target *DirtyLog) {
+	for index := range l.words {
+		if l.words[index].Load() != 0 {
+			target.words[index].Or(l.words[index].Swap(0))
+		}
+	}
+}
+
 // CollectPages clears the log and appends the numbers of the dirty pages to
 // pages, in ascending order.
 func (l *DirtyLog) CollectPages(pages []uint64) []uint64 {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/virtio/guestmem"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/pages"
 	"drainless/internal/vmm/precopy"
@@ -48,8 +49,9 @@ type pageCopy struct {
 	holder atomic.Pointer[os.File]
 	// bufferedBytes bounds the pages that QEMU counts as sent while none is permitted.
 	bufferedBytes uint64
-	// sender and observePage need outgoing.relayMutex.
+	// sender, batch and observePage need outgoing.relayMutex.
 	sender      *pages.Sender
+	batch       *guestmem.DirtyLog
 	observePage func(index uint64, sent []byte)
 	// ackBytes is Stream.GetSentBytes at the last acknowledgement, and ackTime its time.
 	ackBytes uint64
@@ -96,8 +98,8 @@ func (o *outgoing) preparePageCopy(stream vmm.Stream) error {
 	}
 	c := &pageCopy{
 		stream: stream, reader: newMultifdReader(i.memoryBytes), mapping: mapping,
-		channelCount: getMultifdChannelCount(i.memoryBytes),
-		sender:       pages.NewSender(stream, mapping.bytes, pages.SenderConfig{Prefix: []byte{chunkFormatVersion, chunkPages}, AllocatesZeroPages: true}),
+		channelCount: getMultifdChannelCount(i.memoryBytes), batch: guestmem.NewDirtyLog(i.memoryBytes),
+		sender: pages.NewSender(stream, mapping.bytes, pages.SenderConfig{Prefix: []byte{chunkFormatVersion, chunkPages}, AllocatesZeroPages: true}),
 	}
 	o.relayMutex.Lock()
 	defer o.relayMutex.Unlock()
@@ -345,8 +347,11 @@ func (o *outgoing) sendAnnouncedPages(ctx context.Context, c *pageCopy) (sentCou
 	return sentCount, o.sendDevicePages(c)
 }
 
+// sendDirtyPages leaves the pages that QEMU names meanwhile to the next call. The sender fits its channels
+// and windows to the pages at its start, and would follow QEMU through a whole round with those of a few MiB.
 func (c *pageCopy) sendDirtyPages(ctx context.Context) error {
-	return c.mapping.useBytes(func() error { return c.sender.Send(ctx, c.reader.dirtyLog) })
+	c.reader.dirtyLog.MoveTo(c.batch)
+	return c.mapping.useBytes(func() error { return c.sender.Send(ctx, c.batch) })
 }
 
 // sendLastPages precedes the end of QEMU's last RAM section. QEMU has written all its packets by then.

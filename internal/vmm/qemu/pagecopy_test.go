@@ -1,11 +1,13 @@
 package qemu
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/virtio/guestmem"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/pages"
 )
@@ -26,7 +28,7 @@ func TestRoundEndsAtASyncThatPrecedesTheReplyToItsQuery(t *testing.T) {
 	stream, memory := bulkRefusingStream{}, make([]byte, testMemoryBytes)
 	c := &pageCopy{
 		stream: stream, reader: newMultifdReader(testMemoryBytes), mapping: &guestMapping{bytes: memory},
-		sender: pages.NewSender(stream, memory, pages.SenderConfig{}),
+		sender: pages.NewSender(stream, memory, pages.SenderConfig{}), batch: guestmem.NewDirtyLog(testMemoryBytes),
 	}
 	q.mutex.Lock()
 	q.status, q.remainingBytes = "active", testMemoryBytes
@@ -34,4 +36,31 @@ func TestRoundEndsAtASyncThatPrecedesTheReplyToItsQuery(t *testing.T) {
 	q.mutex.Unlock()
 	require.ErrorIs(t, o.copyRound(t.Context(), c, 1), errBulkRefused, "before the sync")
 	require.NoError(t, o.copyRound(t.Context(), c, 1))
+}
+
+// observedStream implements only SendChunk.
+type observedStream struct {
+	vmm.Stream
+	onChunk func()
+}
+
+func (s observedStream) SendChunk(...[]byte) error {
+	s.onChunk()
+	return nil
+}
+
+func TestPagesThatAreNamedDuringABatchAreSentInTheNext(t *testing.T) {
+	const memoryBytes, firstBatchCount, lastIndex = 64 << 20, 100, 64<<20/pageBytes - 1
+	memory, reader := bytes.Repeat([]byte{1}, memoryBytes), newMultifdReader(memoryBytes)
+	var sentIndexes []uint64
+	stream := observedStream{onChunk: func() { reader.dirtyLog.Mark(lastIndex*pageBytes, pageBytes) }}
+	c := &pageCopy{
+		reader: reader, mapping: &guestMapping{bytes: memory}, batch: guestmem.NewDirtyLog(memoryBytes),
+		sender: pages.NewSender(stream, memory, pages.SenderConfig{OnPage: func(index uint64, _ []byte) { sentIndexes = append(sentIndexes, index) }}),
+	}
+	reader.dirtyLog.Mark(0, firstBatchCount*pageBytes)
+	require.NoError(t, c.sendDirtyPages(t.Context()))
+	require.Len(t, sentIndexes, firstBatchCount)
+	require.NoError(t, c.sendDirtyPages(t.Context()))
+	require.Equal(t, []uint64{lastIndex}, sentIndexes[firstBatchCount:])
 }
