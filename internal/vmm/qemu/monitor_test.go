@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -45,4 +46,16 @@ func TestOldQEMUIsRefused(t *testing.T) {
 
 func TestDestroyOfAnUnusedDirectorySucceeds(t *testing.T) {
 	require.NoError(t, New(Config{}).Destroy(t.TempDir()))
+}
+
+// QEMU's monitor does not block, and `quit` drops what the pipe has not taken.
+func TestProbeGetsTheWholeOutputOfOneNonBlockingWrite(t *testing.T) {
+	const outputBytes = 200 << 10 // A default pipe holds 64 KiB.
+	directory := t.TempDir()
+	binary := filepath.Join(directory, "script")
+	script := fmt.Sprintf("#!/usr/bin/perl\nuse Fcntl; fcntl(STDOUT, F_SETFL, O_NONBLOCK) or die; syswrite(STDOUT, 'x' x %d);\n", outputBytes)
+	require.NoError(t, os.WriteFile(binary, []byte(script), 0o700))
+	output, err := (&monitor{}).runToExit(t.Context(), directory, nil, binary)
+	require.NoError(t, err)
+	require.Equal(t, outputBytes, len(output), "%.200s", output)
 }
