@@ -31,7 +31,7 @@ import (
 // source's QEMU only names the dirty pages, through multifd. See journal/decisions/qemu-multifd.md.
 const (
 	multifdSocketName       = "qemu.multifd"
-	maxMultifdChannelCount  = 8
+	maxMultifdChannelCount  = 16
 	memoryPerMultifdChannel = 512 << 20
 	// thresholdBytesPerMillisecond converts downtime-limit to the dirty bytes at which QEMU stops the guest.
 	// QEMU's own estimate would be the rate at which the agent discards.
@@ -70,8 +70,9 @@ func (s *serializedStream) WaitForChunkAck() ([]byte, error) {
 	return s.Stream.WaitForChunkAck()
 }
 
+// getMultifdChannelCount allows many, because a channel names under 1 GiB/s, and its threads mostly wait for each other.
 func getMultifdChannelCount(memoryBytes uint64) int {
-	return max(1, min(maxMultifdChannelCount, int(memoryBytes/memoryPerMultifdChannel), runtime.NumCPU()/4))
+	return max(1, min(maxMultifdChannelCount, int(memoryBytes/memoryPerMultifdChannel), runtime.NumCPU()/2))
 }
 
 // CountMultifdDescriptors returns the most descriptors that multifd adds to the agent's for an outgoing migration of spec.
