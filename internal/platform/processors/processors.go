@@ -79,6 +79,11 @@ var governor struct {
 	reservationCount int
 }
 
+var initialCount = runtime.GOMAXPROCS(0)
+
+// GetMaxCount returns GOMAXPROCS at the start of the process, which AdjustMaxProcs never exceeds.
+func GetMaxCount() int { return initialCount }
+
 // AdjustMaxProcs adjusts GOMAXPROCS, up to its value at the call, until ctx ends. A
 // process calls it at most once at a time.
 func AdjustMaxProcs(ctx context.Context) {
