@@ -9,8 +9,8 @@ import (
 const (
 	// maxReplayDeferral leaves a carried request most of its client's timeout.
 	maxReplayDeferral = 60 * time.Millisecond
-	// After minStormPauseCount pauses at once, their replays get stormTeardownDelay
-	// without teardowns, which then begin teardownInterval apart.
+	// After minStormPauseCount pauses at a barrier, their replays get stormTeardownDelay without teardowns, which then
+	// begin teardownInterval apart. The pauses of an ordinary drain also coincide, since the pacer ends their copies together.
 	minStormPauseCount = 4
 	stormTeardownDelay = time.Second
 	teardownInterval   = 100 * time.Millisecond

@@ -28,16 +28,22 @@ func TestReplayWaitsForAnnouncedPausesForABoundedTime(t *testing.T) {
 }
 
 func TestTeardownsAreDeferredOnlyAfterAStorm(t *testing.T) {
-	for pauseCount, expectedDelays := range map[int][]time.Duration{
-		minStormPauseCount - 1: {0, 0},
-		minStormPauseCount:     {stormTeardownDelay, stormTeardownDelay + (minStormPauseCount-1)*teardownInterval},
-		100:                    {stormTeardownDelay, maxTeardownDelay},
+	type pauseGroup struct {
+		count int
+		lead  time.Duration
+	}
+	for group, expectedDelays := range map[pauseGroup][]time.Duration{
+		{minStormPauseCount - 1, time.Millisecond}: {0, 0},
+		{minStormPauseCount, time.Millisecond}:     {stormTeardownDelay, stormTeardownDelay + (minStormPauseCount-1)*teardownInterval},
+		{100, time.Millisecond}:                    {stormTeardownDelay, maxTeardownDelay},
+		{100, 0}:                                   {0, 0},
 	} {
+		pauseCount := group.count
 		virtualtime.RunTest(t, func(t *testing.T) {
 			var pauses Pauses
 			endTime, results := time.Now().Add(time.Millisecond), make(chan time.Duration)
 			for range pauseCount {
-				time.AfterFunc(time.Millisecond, pauses.BeginPause())
+				time.AfterFunc(time.Millisecond, pauses.AnnouncePause(group.lead))
 			}
 			for range pauseCount {
 				go func() {
@@ -49,7 +55,7 @@ func TestTeardownsAreDeferredOnlyAfterAStorm(t *testing.T) {
 			for range pauseCount {
 				delays = append(delays, <-results)
 			}
-			require.Equal(t, expectedDelays, []time.Duration{slices.Min(delays), slices.Max(delays)}, "%d pauses", pauseCount)
+			require.Equal(t, expectedDelays, []time.Duration{slices.Min(delays), slices.Max(delays)}, "%d pauses with a lead of %s", pauseCount, group.lead)
 		})
 	}
 }

@@ -27,6 +27,8 @@ type Pauses struct {
 	idle chan struct{}
 	// peakCount is the highest pauseCount since that was last zero.
 	peakCount int
+	// hasLead is true if one of those pauses was announced ahead of its time, as at a barrier.
+	hasLead bool
 	// teardownTime is the earliest time of the next teardown.
 	teardownTime time.Time
 	// fenceTime is that of the latest storm's explicit fences.
@@ -54,20 +56,20 @@ func (p *Pauses) AnnouncePause(lead time.Duration) (end func()) {
 	if p.pauseCount++; p.isRealtime && p.pauseCount == 1 {
 		_ = realtime.SetProcessRaised(true) // It succeeded in EnableRealtime.
 	}
-	p.peakCount = max(p.peakCount, p.pauseCount)
+	p.peakCount, p.hasLead = max(p.peakCount, p.pauseCount), p.hasLead || lead > 0
 	return limitPriority(p.endPause, lead+maxDeferral)
 }
 
 func (p *Pauses) endPause() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.peakCount >= minStormPauseCount {
+	if p.peakCount >= minStormPauseCount && p.hasLead {
 		p.teardownTime = time.Now().Add(stormTeardownDelay)
 	}
 	if p.pauseCount--; p.pauseCount > 0 {
 		return
 	}
-	p.peakCount = 0
+	p.peakCount, p.hasLead = 0, false
 	if p.idle != nil {
 		close(p.idle)
 		p.idle = nil
