@@ -61,20 +61,20 @@ func (c *lazyConnection) WaitForChunkAck() (err error) {
 // testCopy implements Link.
 type testCopy struct {
 	lazyConnection
-	source, destination                     []byte
-	sourceDescriptor, destinationDescriptor int
-	dirtyLog                                *guestmem.DirtyLog
-	sender                                  *Sender
-	loader                                  *Loader
-	sentBytes                               atomic.Int64
-	onChunk                                 func()
+	source, destination   []byte
+	destinationDescriptor int
+	dirtyLog              *guestmem.DirtyLog
+	sender                *Sender
+	loader                *Loader
+	sentBytes             atomic.Int64
+	onChunk               func()
 }
 
 func newTestCopy(t *testing.T) *testCopy {
 	c := &testCopy{dirtyLog: guestmem.NewDirtyLog(testMemoryBytes)}
-	c.source, c.sourceDescriptor = createMemory(t)
+	c.source, _ = createMemory(t)
 	c.destination, c.destinationDescriptor = createMemory(t)
-	c.copy, c.loader, c.sender = c, NewLoader(c.destination), NewSender(c, c.source, SenderConfig{IsHole: NewHoleTest(c.sourceDescriptor)})
+	c.copy, c.loader, c.sender = c, NewLoader(c.destination), NewSender(c, c.source, SenderConfig{})
 	c.dirtyLog.Mark(0, testMemoryBytes)
 	return c
 }
@@ -116,11 +116,9 @@ func TestEmptyMemoryIsNeitherSentNorAllocated(t *testing.T) {
 	require.ErrorContains(t, c.loader.CheckComplete(), "have not arrived")
 	c.finishCopy(t)
 	require.Less(t, c.sentBytes.Load(), int64(2*pageBytes))
-	for descriptor, maxBytes := range map[int]int64{c.sourceDescriptor: 3 * hugepage.PageBytes, c.destinationDescriptor: hugepage.PageBytes} {
-		var status unix.Stat_t
-		require.NoError(t, unix.Fstat(descriptor, &status))
-		require.LessOrEqual(t, status.Blocks*512, maxBytes)
-	}
+	var status unix.Stat_t
+	require.NoError(t, unix.Fstat(c.destinationDescriptor, &status))
+	require.LessOrEqual(t, status.Blocks*512, int64(hugepage.PageBytes))
 	require.EqualValues(t, 1, getPage(c.destination, 3*pagesPerHugePage+1)[0])
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"drainless/internal/platform/hugepage"
 	"drainless/internal/virtio/guestmem"
@@ -32,22 +31,12 @@ type Link interface {
 type SenderConfig struct {
 	// Prefix begins every chunk, so that the destination's driver can pass the rest to its Loader.
 	Prefix []byte
-	// IsHole reports a range that is not allocated, and so is zero. Reading it would allocate it.
-	IsHole func(offset, sizeBytes uint64) bool
 	// OnPage gets each page exactly as it is sent. It is called concurrently, and must not retain sent.
 	OnPage func(index uint64, sent []byte)
 	// AllocatesZeroPages has the destination allocate every huge page of which any page is sent, even a zero one.
 	AllocatesZeroPages bool
 	// AppendHeader replaces Prefix and the header of a chunk of data. The Sender then sends only such chunks, and uses no channel.
 	AppendHeader func(chunk []byte, indexes []uint64) []byte
-}
-
-// NewHoleTest returns a SenderConfig.IsHole for the memfd descriptor, which must stay open. It moves the file offset.
-func NewHoleTest(descriptor int) func(offset, sizeBytes uint64) bool {
-	return func(offset, sizeBytes uint64) bool {
-		dataOffset, err := unix.Seek(descriptor, int64(offset), unix.SEEK_DATA)
-		return errors.Is(err, unix.ENXIO) || err == nil && uint64(dataOffset) >= offset+sizeBytes
-	}
 }
 
 // Sender is the source's side of one attempt. It is not safe for concurrent use.
@@ -180,10 +169,9 @@ func (w *writer) classifyPages() error {
 		hugeIndex := rest[0] / pagesPerHugePage
 		pageCount, _ := slices.BinarySearch(rest, (hugeIndex+1)*pagesPerHugePage)
 		isNew := !w.isAllocated[hugeIndex] && pageCount >= minAllocatedPages
-		isHole := isNew && w.config.IsHole != nil && w.config.IsHole(hugeIndex*hugepage.PageBytes, hugepage.PageBytes)
 		previousDataCount := len(w.dataPages)
 		for _, index := range rest[:pageCount] {
-			if !isHole && !isZero(getPage(w.memory, index)) {
+			if !isZero(getPage(w.memory, index)) {
 				w.dataPages = append(w.dataPages, index)
 				continue
 			}
