@@ -95,8 +95,10 @@ func (m *guestMapping) useBytes(access func() error) error {
 	return access()
 }
 
-func (m *guestMapping) allocatePages(ctx context.Context) error {
-	return m.useBytes(func() error { return hugepage.Allocate(ctx, m.bytes, max(1, runtime.NumCPU()/4), nil) })
+func (m *guestMapping) allocatePages(ctx context.Context, startOffset, endOffset int) error {
+	return m.useBytes(func() error {
+		return hugepage.Allocate(ctx, m.bytes[startOffset:endOffset], max(1, runtime.NumCPU()/4), nil)
+	})
 }
 
 // unmapAfter does not block, and may be called repeatedly and on nil.
@@ -124,5 +126,5 @@ func (i *instance) allocateMemory(ctx context.Context) error {
 		return err
 	}
 	defer mapping.unmapAfter(0)
-	return mapping.allocatePages(ctx)
+	return mapping.allocatePages(ctx, 0, len(mapping.bytes))
 }

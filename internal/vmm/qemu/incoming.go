@@ -102,7 +102,9 @@ func (in *incoming) loadChunk(chunk []byte) error {
 		in.instance.console.loadTail(payload[8:], binary.LittleEndian.Uint64(payload))
 		return nil
 	}
-	in.pageLoad.recordStream()
+	if err := in.pageLoad.allocateAhead(payload); err != nil {
+		return err
+	}
 	if err = in.stream.SetWriteDeadline(time.Now().Add(loadTimeout)); err == nil {
 		_, err = in.stream.Write(payload)
 	}

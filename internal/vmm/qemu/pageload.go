@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 
+	"drainless/internal/platform/hugepage"
 	"drainless/internal/vmm/pages"
 )
 
@@ -16,9 +17,8 @@ type pageLoad struct {
 	// start runs for the first chunk with memory or with QEMU's stream. loader is then constant, and nil if QEMU loads the memory.
 	start  sync.Once
 	loader *pages.Loader
-	// cancelAllocation ends allocationCtx.
-	allocationCtx    context.Context
-	cancelAllocation context.CancelFunc
+	// Without loader, QEMU's stream has covered at most streamedBytes of memory, and the first allocatedBytes are allocated.
+	streamedBytes, allocatedBytes int
 }
 
 // newPageLoad returns nil for a small guest. The other methods accept that.
@@ -30,9 +30,7 @@ func newPageLoad(directory string, memoryBytes uint64) (*pageLoad, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &pageLoad{mapping: mapping}
-	l.allocationCtx, l.cancelAllocation = context.WithCancel(context.Background())
-	return l, nil
+	return &pageLoad{mapping: mapping}, nil
 }
 
 // ReadChunk implements vmm.ChunkReader.
@@ -65,12 +63,19 @@ func (l *pageLoad) readPages(source io.Reader, sizeBytes int) error {
 	return l.mapping.useBytes(func() error { return l.loader.ReadChunk(source, sizeBytes) })
 }
 
-// recordStream precedes each part of QEMU's stream. If that has the memory too, huge pages are allocated ahead of it.
-func (l *pageLoad) recordStream() {
-	if l != nil {
-		// QEMU touches every page, and so allocates what this has not.
-		l.start.Do(func() { go func() { _ = l.mapping.allocatePages(l.allocationCtx) }() })
+// allocateAhead precedes each part of QEMU's stream. If that has the memory too, which ascends, it allocates twice as much as the stream
+// has covered. The source can stop the guest with about 140 MiB of zero pages unsent, and the pause must not wait for their allocation.
+func (l *pageLoad) allocateAhead(stream []byte) error {
+	if l == nil {
+		return nil
 	}
+	if l.start.Do(func() {}); l.loader != nil || l.allocatedBytes == len(l.mapping.bytes) {
+		return nil
+	}
+	l.streamedBytes += len(stream) + countMaxZeroPages(stream)*pageBytes
+	startOffset := l.allocatedBytes
+	l.allocatedBytes = min((2*l.streamedBytes/hugepage.BatchBytes+1)*hugepage.BatchBytes, len(l.mapping.bytes))
+	return l.mapping.allocatePages(context.Background(), startOffset, l.allocatedBytes)
 }
 
 // finishLoad follows the last chunk.
@@ -79,7 +84,6 @@ func (l *pageLoad) finishLoad() error {
 		return nil
 	}
 	l.start.Do(func() {})
-	l.cancelAllocation()
 	if l.mapping.unmapAfter(unmapDelay); l.loader == nil {
 		return nil
 	}
@@ -88,7 +92,6 @@ func (l *pageLoad) finishLoad() error {
 
 func (l *pageLoad) close() {
 	if l != nil {
-		l.cancelAllocation()
 		l.mapping.unmapAfter(0)
 	}
 }

@@ -24,11 +24,16 @@ const (
 	drainPollInterval   = 200 * time.Microsecond
 )
 
+// countMaxZeroPages counts the flags of zero pages in any part of the stream, including those in page contents.
+func countMaxZeroPages(stream []byte) int {
+	return min(bytes.Count(stream, []byte{recordZero | recordSameBlock, 0}), len(stream)/zeroPageRecordBytes+1)
+}
+
 // countZeroPages estimates the zero pages in any part of the stream, and returns 0 unless they are half of its
 // bytes. It counts only a record that follows one of a lower offset, since page contents often have its flags.
 func countZeroPages(stream []byte) (count int) {
 	const flags = recordZero | recordSameBlock
-	if 2*bytes.Count(stream, []byte{flags, 0})*zeroPageRecordBytes < len(stream) {
+	if 2*countMaxZeroPages(stream)*zeroPageRecordBytes < len(stream) {
 		return 0
 	}
 	for rest := stream; len(rest) >= 2*zeroPageRecordBytes; {
