@@ -57,18 +57,27 @@ The regression script has guests without channels and passed with the first row,
 
 The last rule is shipped. Bytes that wait for a slow or silent store node do not count, nothing waits while the link has been proven free within 50 ms, and a host still sends a chunk every 15 ms.
 
-## Open: reads on the destination
+## Reads on the destination
 
 The source cannot see the store nodes' sockets. One guest of 512 MiB moved to a host whose guests' reads filled 30% of its 1 Gbit/s, on a busy machine, one run each:
 
 | Store nodes | Channels | Request p99; maximum, ms | Over 200 ms |
 |---|---|---|---|
-| BBR | Reno, as shipped | 4,393; 4,963 | 3,886 |
+| BBR | Reno | 4,393; 4,963 | 3,886 |
 | BBR | BBR | 469; 565 | 1,073 |
 | Reno | Reno | 17; 24 | 0 |
 
-So the window is enough beside a loss-based sender. CUBIC, Linux's default, could not be selected in a namespace here. The likely fix is Reno on the store's listener, whose sockets inherit it.
-That was found too late to check against packet loss and the store's throughput, and is not shipped.
+So the window is enough beside a loss-based sender. CUBIC, Linux's default, could not be selected in a namespace here. Both ends of a store link therefore select Reno now.
+With that, on 8 cores of a busy machine whose default is BBR, one run each:
+
+| Disk traffic on the link of 1 Gbit/s | Guests | Request p99; maximum, ms | Over 200 ms | Spare bandwidth used |
+|---|---|---|---|---|
+| Reads on the destination, 21% | 1 of 512 MiB | 17; 25 | 0 | 94% |
+| Writes on the source, 61% | 1 of 512 MiB | 47; 87 | 0 | 98% |
+| The same, in the regression script | 8 of 64 MiB | 61; 139, and 23; 45 without the wave | 0 | Not measured |
+
+The last two rows are worse than with BBR. The likely cause is that Reno's backlog waits in the link's queue, where the rule for unsent bytes does not see it; they were not run alternately.
+The scripts with 1% loss and a store node down, and with a Commit that is lost twice, still pass.
 
 ## What it costs
 

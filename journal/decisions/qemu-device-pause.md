@@ -62,4 +62,12 @@ One run each, on 8 idle cores unless stated:
 | `many-vcpus-drain-never-ends` | 11.1, at a load average of 113 | Passes: the first attempt completed, in 94 ms. |
 | The same | 7.2 | **Fails**: two rollbacks of 277 and 270 ms, and then the drain stops with the remedy. |
 
-The last two differ only in QEMU, so about 180 ms are 7.2's own. The estimate ignores the version, since hosts refuse 7.2 by default.
+The last two differ only in QEMU. A profile of only the pauses of that guest, with `--max-pause 5s` on 8 cores of a busy machine, shows whose time it is:
+
+| QEMU | Pause, ms | CPU time of the source QEMU's migration thread in it | Of the destination QEMU's main thread |
+|---|---|---|---|
+| 7.2 | 324, 355, 335 | 228, 229, 212 | 57, 62, 61 |
+| 11.1 | 429, 214, 172 | 49, 44, 31 | 72, 44, 33 |
+
+One thread of 7.2 thus computes for twice the limit of 100 ms, whatever the agents do. The estimate ignores the version, since hosts refuse 7.2 by default.
+The pauses on 11.1 are far above those on idle cores; two of them include the comparison of TCG's pages. Without the profiler, the script passed on that machine with a pause of 157 ms.

@@ -60,14 +60,45 @@ Before 9.2 even a pre-copy must not fail, so those versions keep the FIFO, as do
 An empty guest was no faster, so the discard was the limit: Go's poller woke a thread for every 32 KiB. With `poll` on the reader's own thread, on a machine with a load
 of 75, an empty guest went from 1.4 to 1.6 GiB/s to 1.8 to 2.1, and the source agent from 0.62 to 0.50.
 
-That change and 8 multifd channels were **not** measured on 32 idle cores. Huge pages were not measured apart from multifd.
-The launch adds 0.26 s to each attempt, so an 8 GiB guest needs a first round of 6.3 GiB/s for 5.2 in all.
+Huge pages were not measured apart from multifd. The next rows are on 32 idle vCPUs (Zen 3), with three to five attempts each. The launch adds 0.25 s to an attempt.
 
-Next, if the discard is still the limit: larger buffers for QEMU's sockets, and a `Sender.Send` that keeps running while pages are named, instead of one call per batch.
+| Change | Multifd channels | GiB/s, whole attempt | First round | Verdict |
+|---|---|---|---|---|
+| `poll` on the reader's thread | 8 | 4.97 to 5.24 | 5.9 to 6.2 | |
+| More channels | 16 | 3.30, 3.87, 5.93 | 3.7 to 7.1 | Erratic |
+| Separate batches | 4 | 2.78 to 3.35 | 3.0 to 3.7 | |
+| | 8 | 5.01 to 5.17 | 6.0 to 6.2 | No gain by itself |
+| | 12 | 5.07 to 5.42 | 6.1 to 6.6 | |
+| | **16** | 5.39 to 5.66 | 6.6 to 6.9 | Shipped |
+| That, with 24 TLS channels | 16 | 5.28 to 5.61 | 6.4 to 6.7 | No gain |
+| Separate batches, and 1.2 MB in QEMU's send buffers | 8 | 5.12 to 5.29 | 6.2 to 6.3 | 2%, and it needs `pidfd_getfd` and a raised `wmem_max` |
+| Separate batches, and a splice pipe of 256 KiB | 8 | 4.88 to 5.07 | 5.8 to 6.0 | No gain |
+
+There were two limits, and each hid the other:
+
+- A multifd channel names only 0.8 GiB/s. Its writer is busy for a third of the time, and otherwise waits for the reader or for QEMU's migration thread.
+- `Sender.Send` chooses its channels and windows for the pages that are dirty at its start, a few MiB. Whenever it was slower than QEMU, it never reached the end of the named pages, and sent
+  the whole round on about four channels, with one `MADV_COLLAPSE` per huge page. A trace showed one batch from 23 MiB to the end of memory. Each batch now takes a snapshot of the marks,
+  and grows until its rate matches QEMU's. On 8 cores that alone took the first round from 1.3 to 2.1 GiB/s.
+
+## What is left
+
+An attempt costs 3.3 CPU-seconds per GiB: 0.47 in QEMU, 1.63 in the source's agent and 1.25 in the destination's, against the roofline's 1.95. The stand-in's copy takes 2.3 on this machine, and both keep about 23 of
+the 32 vCPUs busy. So the limit for both ends on one machine is about 7 GiB/s, and the first round is within 7% of it. QEMU's useless copy and its discard are 0.95 of the 3.3, and about half of that is wake-ups, one for each 32 KiB.
+
+These gained nothing measurable on 8 noisy cores: `read` instead of `splice`, spinning for 100 µs, and sleeping for 20 or 80 µs inside a packet.
+
+Of the launch, `--version` takes 32 ms, QEMU's start 83, and one `qom-get` per CPU feature 97. Sending those commands at once gained nothing, since QEMU's monitor handles one at a time.
+
+## A regression on the stream path
+
+A guest from an old QEMU or an old agent still has its memory in QEMU's stream. The destination allocated huge pages in the background, beside QEMU's load. With one busy CPU that fell behind, and an idle guest of 4 GiB
+rolled back in every attempt, after 91 to 100 ms: the source's FIFO holds 114 MiB of zero pages at the stop. The relay now allocates before it passes each chunk on, twice as much as the stream has covered, so
+no acknowledgement waits for all memory and the allocation ends halfway. The same guest pauses for 15 to 30 ms.
 
 ## Costs
 
-- Each outgoing migration has one more process, and up to 70 more descriptors.
+- Each outgoing migration has one more process, and up to 134 more descriptors.
 - Small pages of a guest that e5a5bb6 booted stay small until it has moved once.
 - The agent allocates the memory, so a failure to allocate is reported by the agent and not by QEMU.
 - The driver depends on multifd's packet format, which QEMU keeps for migration between its versions. An unknown packet fails the attempt.
