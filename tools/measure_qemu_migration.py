@@ -78,7 +78,7 @@ def fill_memory(qemu: Path, memory_bytes: int) -> None:
 
 def compute_checksums(qemu: Path, memory_bytes: int) -> dict[int, int]:
     """Returns the checksum of each filled page, by offset."""
-    checksums = {}
+    checksums: dict[int, int] = {}
     with find_memory(qemu).open("rb", buffering=0) as memory:
         for offset in list_fill_offsets(memory_bytes):
             block = memoryview(os.pread(memory.fileno(), BLOCK_BYTES, offset))
