@@ -84,7 +84,7 @@ func (w *world) getIncarnation(node *storetest.Node) uint64 {
 	return hellos[len(hellos)-1].hello.Position.Incarnation
 }
 
-func (w *world) noteLostDirectory(node *storetest.Node) {
+func (w *world) recordLostDirectory(node *storetest.Node) {
 	w.faults.lostNode, w.faults.abandonTime = node, w.Now()+abandonDelay
 }
 

@@ -128,7 +128,7 @@ func (w *world) wipeStore(node *storetest.Node, duration time.Duration) bool {
 	}
 	w.crashStore(node, duration)
 	node.Wipe()
-	w.noteLostDirectory(node)
+	w.recordLostDirectory(node)
 	return true
 }
 
@@ -173,7 +173,7 @@ func (w *world) restoreStoreSnapshot(duration time.Duration) bool {
 	f.storeSnapshotNode.RollBack(f.storeSnapshot)
 	// The snapshot may be of an earlier directory, or of one that is empty or looks so after damage.
 	if opened, err := w.openSnapshot(); err != nil || opened.GetNodeState().Incarnation != incarnation || opened.GetDamage().LostCommitCount > 0 {
-		w.noteLostDirectory(f.storeSnapshotNode)
+		w.recordLostDirectory(f.storeSnapshotNode)
 	}
 	w.controller.positionFiles[f.storeSnapshotNode.FileSystem] = w.controller.positionFiles[f.storeSnapshot]
 	f.storeSnapshot, f.hasStoreRollback, f.rolledBackNode, f.rolledBackIncarnation = nil, true, f.storeSnapshotNode, incarnation
