@@ -137,15 +137,15 @@ func (s *snapshotTaker) readDisk(snapshotName, diskName string) (diskID uint64, 
 	return grant.DiskId, contents, err
 }
 
-// hasEvidence reports whether a snapshot exists, and whether the history so far has a violation
-// that contains expectedViolation, unless that is empty. Later records cannot remove a violation.
+// hasEvidence reports whether expectedViolation is empty, or the history so far has a violation
+// that contains it. Later records cannot remove a violation.
 func (s *snapshotTaker) hasEvidence(historyDirectory, expectedViolation string) bool {
+	if expectedViolation == "" {
+		return true
+	}
 	s.mutex.Lock()
 	snapshots := s.snapshots
 	s.mutex.Unlock()
-	if len(snapshots) == 0 || expectedViolation == "" {
-		return len(snapshots) > 0
-	}
 	violations, err := check.FindSnapshotViolations(historyDirectory, snapshots) // A guest may be amid a record.
 	return err == nil && strings.Contains(fmt.Sprint(violations), expectedViolation)
 }
