@@ -81,7 +81,7 @@ func checkExistingDiskSize(command *cobra.Command, client *apiclient.Client, req
 		switch {
 		case disk.Name != request.Name:
 		case command.Flags().Changed("size") && disk.SizeBytes != request.SizeBytes:
-			return fmt.Errorf("--size is %d bytes, and disk %q has %d, which cannot change; omit --size, or import under a new name",
+			return fmt.Errorf("--size is %d bytes, and disk %q has %d; omit --size, run `disk resize` first, or import under a new name",
 				request.SizeBytes, disk.Name, disk.SizeBytes)
 		case disk.SizeBytes < request.SizeBytes:
 			return fmt.Errorf("disk %s: the image has %d bytes, and the disk only %d", disk.Name, request.SizeBytes, disk.SizeBytes)
