@@ -45,10 +45,9 @@ func (e *snapshotExport) loadBase(path string) (*image.Backup, error) {
 	if err != nil {
 		return nil, FormatUsageError("--since: %w", err)
 	}
-	target, _ := os.Stat(path + image.ManifestSuffix)
 	for member, visited := base, map[string]bool{}; err == nil && !visited[member.Path]; {
-		if info, _ := os.Stat(member.Path + image.ManifestSuffix); os.SameFile(info, target) {
-			return nil, FormatUsageError("the export would build on %s, so it cannot replace that file", path)
+		if shared := findSharedFile(member.Path, path); shared != "" {
+			return nil, FormatUsageError("the export would build on %s, so it cannot replace that file", shared)
 		}
 		if visited[member.Path] = true; member.Base != nil {
 			var basePath string
@@ -60,9 +59,22 @@ func (e *snapshotExport) loadBase(path string) (*image.Backup, error) {
 	return base, nil
 }
 
+// findSharedFile returns the image or manifest of the export at basePath that an export to path would replace, or "".
+func findSharedFile(basePath, path string) string {
+	for _, used := range []string{basePath, basePath + image.ManifestSuffix} {
+		for _, replaced := range []string{path, path + image.ManifestSuffix} {
+			usedInfo, _ := os.Stat(used)
+			if replacedInfo, _ := os.Stat(replaced); os.SameFile(usedInfo, replacedInfo) {
+				return used
+			}
+		}
+	}
+	return ""
+}
+
 func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, diskName, path string, overwrite bool) error {
 	if e.snapshotName == "" {
-		return FormatUsageError("--since needs --snapshot")
+		return FormatUsageError("--snapshot is empty or missing, expected the name of the snapshot to export")
 	}
 	if err := checkExportTarget(path+image.ManifestSuffix, overwrite); err != nil {
 		return err

@@ -43,7 +43,11 @@ func newSnapshotListCommand() *cobra.Command {
 		}
 		return printList(command, snapshots, []string{"NAME", "STATE", "VM", "DISKS", "CREATED", "HELD", "REPLICAS", "PROBLEM"}, func(s *apiv1.Snapshot) []any {
 			state := strings.ToLower(strings.TrimPrefix(s.State.String(), "SNAPSHOT_STATE_"))
-			return []any{s.Name, state, s.VmName, strings.Join(s.DiskNames, ","), formatUnixTime(s.CreateUnixNs), formatBytes(s.HeldBytes), s.ReplicaCount, s.Problem}
+			createTime := ""
+			if s.CreateUnixNs != 0 {
+				createTime = formatUnixTime(s.CreateUnixNs)
+			}
+			return []any{s.Name, state, s.VmName, strings.Join(s.DiskNames, ","), createTime, formatBytes(s.HeldBytes), s.ReplicaCount, s.Problem}
 		})
 	})
 }
