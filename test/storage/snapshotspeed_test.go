@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,43 +35,50 @@ func startSpeedCluster(t *testing.T, historyDirectory string) *testCluster {
 
 func (c *testCluster) timeCommand(arguments ...string) {
 	start := time.Now()
-	output := c.RunCommand(arguments...)
-	c.T.Logf("%s: %s", time.Since(start).Round(time.Millisecond), output)
+	lines := strings.Split(strings.TrimSpace(c.RunCommand(arguments...)), "\n")
+	c.T.Logf("%s: %s", time.Since(start).Round(time.Millisecond), lines[len(lines)-1])
 }
 
 func TestSpeedOfSnapshotOfLargeDisk(t *testing.T) {
 	directory := t.TempDir()
 	c := startSpeedCluster(t, directory)
 	c.createVM("vm", "--disk-size=4TiB", "--iops=5000", "--block-sizes=4KiB")
-	time.Sleep(10 * time.Second)
-	const window = 300 * time.Millisecond
+	time.Sleep(2 * time.Second)
+	baselineTime := clock.Now()
+	time.Sleep(6 * time.Second)
+	const roundCount, window = 20, 250 * time.Millisecond
+	commands := []string{"snapshot create s%d --vm=vm", "disk resize vm-0 --size=42%02dGiB", "snapshot list --vm=none-%d"}
 	var startTimes []time.Duration
-	for index := range 40 {
+	maxDurations := make([]time.Duration, len(commands))
+	for index := range roundCount * len(commands) {
+		kind := index % len(commands)
 		startTimes = append(startTimes, clock.Now())
-		if index%2 == 0 {
-			c.timeCommand("snapshot", "create", fmt.Sprint("s", index), "--vm=vm")
-		} else {
-			c.RunCommand("snapshot", "list")
-		}
-		time.Sleep(2 * window)
+		c.RunCommand(strings.Fields(fmt.Sprintf(commands[kind], index))...)
+		maxDurations[kind] = max(maxDurations[kind], clock.Now()-startTimes[index])
+		time.Sleep(window)
 	}
+	endTime := clock.Now()
 	c.RunCommand("vm", "stop", "vm")
 	c.timeCommand("snapshot", "create", "stopped", "--vm=vm")
 	paths, _, err := catalog.ListFiles(directory)
 	require.NoError(t, err)
-	submissionTimes, maxLatencies := map[history.RequestID]time.Duration{}, make([]time.Duration, len(startTimes))
+	submissionTimes, maxLatencies := map[history.RequestID]time.Duration{}, make([]time.Duration, len(commands))
+	var maxBaselineLatency time.Duration
 	require.NoError(t, catalog.ReadGuestFile(paths[0], func(_ *history.GuestHeader, record *history.GuestRecord) error {
 		if record.Kind == history.KindSubmission {
 			submissionTimes[record.Submission.ID] = record.Time
 		}
-		for index, start := range startTimes {
-			if submitted := submissionTimes[record.Completion.ID]; record.Kind == history.KindCompletion && record.Time > start && submitted < start+window {
-				maxLatencies[index] = max(maxLatencies[index], record.Time-submitted)
-			}
+		if record.Kind != history.KindCompletion || record.Time < baselineTime || record.Time > endTime {
+			return nil
 		}
+		maxLatency := &maxBaselineLatency
+		if count, _ := slices.BinarySearch(startTimes, record.Time); count > 0 {
+			maxLatency = &maxLatencies[(count-1)%len(commands)]
+		}
+		*maxLatency = max(*maxLatency, record.Time-submissionTimes[record.Completion.ID])
 		return nil
 	}))
-	t.Logf("slowest request, alternately with a snapshot and without: %v", maxLatencies)
+	t.Logf("snapshot, resize, neither: slowest command %v, slowest request %v; before any snapshot %v", maxDurations, maxLatencies, maxBaselineLatency)
 }
 
 // measureIOPS runs a closed loop of 4 KiB requests on a disk.
@@ -100,20 +109,32 @@ func TestSpeedWith32Snapshots(t *testing.T) {
 		c.RunCommand("vm", "stop", name)
 		c.RunCommand("vm", "delete", name)
 	}
-	for index := 29; index < 32; index++ {
-		c.RunCommand("snapshot", "create", fmt.Sprint("s", index), "--disk=layered")
-		t.Logf("overwrites: %.0f IOPS without snapshots, %.0f with", c.measureIOPS("plain", 0, 1500*time.Millisecond), c.measureIOPS("layered", 0, 1500*time.Millisecond))
+	var writeIOPS, readIOPS [2]float64
+	for round := range 3 {
+		c.RunCommand("snapshot", "create", fmt.Sprint("s", 29+round), "--disk=layered")
+		for index, name := range diskNames {
+			writeIOPS[index] += c.measureIOPS(name, 0, time.Second) / 3
+		}
 	}
-	for range 3 {
-		t.Logf("reads: %.0f IOPS without snapshots, %.0f with", c.measureIOPS("plain", 1, 3*time.Second), c.measureIOPS("layered", 1, 3*time.Second))
+	for _, index := range []int{0, 1, 1, 0, 0, 1, 1, 0} {
+		readIOPS[index] += c.measureIOPS(diskNames[index], 1, 2*time.Second) / 4
 	}
+	t.Logf("IOPS without and with snapshots: overwrites %.0f, reads %.0f", writeIOPS, readIOPS)
 	c.RunCommand("disk", "delete", "plain")
 	c.timeCommand("disk", "export", "layered", filepath.Join(directory, "s0"), "--snapshot=s0")
 	for _, name := range []string{"s1", "s4", "s16", "s28"} {
 		c.timeCommand("disk", "export", "layered", filepath.Join(directory, name), "--snapshot", name, "--since", filepath.Join(directory, "s0"))
 	}
-	for _, name := range []string{"s0", "s16", "s31"} {
-		c.timeCommand("disk", "clone", "layered", "copy", "--snapshot", name)
+	c.timeCommand("disk", "clone", "layered", "copy", "--snapshot=s28")
+}
+
+func TestSpeedOfClone(t *testing.T) {
+	c := startSpeedCluster(t, "")
+	c.importDisk("data", 2048)
+	c.RunCommand("snapshot", "create", "base", "--disk=data")
+	for range 2 {
+		c.timeCommand("disk", "clone", "data", "copy", "--snapshot=base")
 		c.RunCommand("disk", "delete", "copy")
+		time.Sleep(2 * time.Second)
 	}
 }
