@@ -14,7 +14,8 @@ The record's size is the minimum over the segments, so a growth is whole or invi
 The planned extension of the last segment would have put all further data on three nodes. A disk never gets more segments, so one that was created tiny stays on few nodes.
 
 A resize of a 4 TiB disk took 58 to 92 ms with the start of the command, and no request of 15 guests took over 9 ms meanwhile.
-The simulation does not resize, so a growth beside a learner has only been reasoned about.
+The simulation now resizes beside learners and every other fault; see [what it found](../bugs/controller/disk-operations-raced-with-restores.md).
+A growth is refused, with the cause, while a quorum of a segment is full.
 
 The host is told only outside an attempt, because QEMU accepts a smaller destination.
 

@@ -116,7 +116,7 @@ func TestUnfinishedImportBlocksVMsAndEndsWithItsDisk(t *testing.T) {
 	s.waitForOutput("drainless disk list", "its import has not completed")
 	output, err := s.tryScript("drainless vm create database --vmm standin --attach data")
 	require.Error(t, err)
-	require.Contains(t, output, `the import of disk "data" has not completed`)
+	require.Contains(t, output, `the import or clone of disk "data" has not completed`)
 	s.runScript("drainless disk delete data")
 	require.Regexp(t, "the disk was deleted|does not exist", <-importOutput)
 }

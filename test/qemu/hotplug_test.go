@@ -89,6 +89,34 @@ func TestPendingDetachmentKeepsNoHostFromBeingDrained(t *testing.T) {
 	v.runCommand("disk", "delete", "data")
 }
 
+func TestAttachmentIsWholeOrRefusedBesideARollback(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t).createHaltedVM()
+	v.runCommand("disk", "create", "data", "--size=16MiB")
+	requireRollback := func(id uint64) {
+		require.Equal(t, apiv1.MigrationState_MIGRATION_STATE_ROLLED_BACK, v.waitForMigration(id).State)
+	}
+	expiredPauseOptions := &apiv1.HandoffOptions{MaxPauseNs: 1}
+	requireRollback(v.runAtPhase(fault.PhasePrepare, expiredPauseOptions, func() {
+		v.requireRefusal("migrating", "vm", "attach", v.name, "data")
+	}))
+	require.Len(t, v.getVM().Spec.Disks, 1)
+
+	v.setStorageLatency(fault.StorageLatency{Latency: 300 * time.Millisecond})
+	result := make(chan error, 1)
+	go func() {
+		_, err := v.Operator.AttachDisk(t.Context(), &apiv1.AttachDiskRequest{Name: v.name, DiskName: "data"})
+		result <- err
+	}()
+	waitUntil(t, "the attachment has begun", func() bool { return len(v.getVM().Spec.Disks) == 2 })
+	requireRollback(v.startMigration(expiredPauseOptions))
+	require.NoError(t, <-result)
+	v.setStorageLatency(fault.StorageLatency{})
+	v.migrate()
+	require.Len(t, v.getVM().Spec.Disks, 2)
+	require.False(t, slices.ContainsFunc(v.getVM().Spec.Disks, isChanging))
+}
+
 // A UEFI VM also has the disk of its variables, which follows all others.
 func TestDiskChangesSurviveCrashesAndARestore(t *testing.T) {
 	runOnEachVersion(t, func(t *testing.T, c *testCluster) {

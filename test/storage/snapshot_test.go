@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/cluster"
 )
 
 func (c *testCluster) listSnapshots() []*apiv1.Snapshot {
@@ -143,6 +145,7 @@ func TestIncrementalExportsRestoreEverySnapshot(t *testing.T) {
 	c.RunCommand("snapshot", "create", "unchanged", "--disk=data")
 	require.Contains(t, c.RunCommand("disk", "export", "data", getPath(4), "--snapshot=unchanged", "--since", getPath(3)), "with 0")
 	c.requireFailure("cannot replace", "disk", "export", "data", getPath(1), "--snapshot=unchanged", "--since", getPath(3), "--overwrite")
+	c.requireFailure("cannot replace", "disk", "export", "data", getPath(1)+".json", "--snapshot=unchanged", "--since", getPath(3), "--overwrite")
 	c.RunCommand("snapshot", "create", "later", "--disk=data")
 	c.RunCommand("disk", "export", "data", getPath(5), "--snapshot=later")
 	c.requireFailure("is later than", "disk", "export", "data", getPath(6), "--snapshot=unchanged", "--since", getPath(5))
@@ -194,11 +197,7 @@ func TestCloneSurvivesTheLossOfItsWorkerAndOfTheLeader(t *testing.T) {
 	leader, err := c.Operator.GetLeader(t.Context(), &apiv1.GetLeaderRequest{})
 	require.NoError(t, err)
 	c.GetNode(leader.Name).Kill()
-	c.WaitUntil("the clone is complete", func() bool {
-		clone, err = c.Operator.GetDiskClone(t.Context(), &apiv1.GetDiskCloneRequest{Name: "copy"})
-		return err == nil && (clone.IsComplete || clone.HasFailed)
-	})
-	require.True(t, clone.IsComplete, clone.Problem)
+	c.waitForClone()
 	c.RunCommand("snapshot", "delete", "base")
 	c.RequireContents("copy", expected)
 	c.createVM("second", "--attach=copy")
@@ -209,8 +208,7 @@ func TestDeletingIncompleteCloneReleasesItsSnapshot(t *testing.T) {
 	c.RunCommand("disk", "create", "data", "--size=4MiB")
 	c.createVM("vm", "--attach=data")
 	c.RunCommand("snapshot", "create", "base", "--disk=data")
-	_, err := c.Operator.CloneDisk(t.Context(), &apiv1.CloneDiskRequest{Name: "copy", SourceDiskName: "data", SnapshotName: "base"})
-	require.NoError(t, err)
+	c.startClone()
 	c.killStores(c.stores[1:]...)
 	c.requireFailure("is being cloned", "snapshot", "delete", "base")
 	c.requireFailure("has not completed", "snapshot", "create", "early", "--disk=copy")
@@ -218,33 +216,62 @@ func TestDeletingIncompleteCloneReleasesItsSnapshot(t *testing.T) {
 	c.RunCommand("snapshot", "delete", "base")
 }
 
+// The data is 20 MiB before the guest writes, which no delay of the compaction makes a full node, and 36 MiB afterwards.
 func TestDeletingSnapshotsUnblocksFullStore(t *testing.T) {
 	c := startCluster(t, clusterOptions{capacitiesMiB: []int{40, 40, 40}})
-	expected := c.importDisk("data", 12)
+	basePath, nextPath := filepath.Join(t.TempDir(), "base"), filepath.Join(t.TempDir(), "next")
+	c.RunCommand("disk", "create", "spare", "--size=1MiB")
+	c.createVM("stopped", "--disk-size=1MiB", "--read-ratio=1")
+	c.RunCommand("vm", "stop", "stopped")
+	expected := c.importDisk("data", 16)
 	c.RunCommand("snapshot", "create", "first", "--disk=data")
-	second := c.importDisk("data", 12, "--overwrite")
+	second := append(c.importDisk("data", 4, "--overwrite"), make([]byte, 12<<20)...)
 	c.RunCommand("snapshot", "create", "second", "--disk=data")
 	c.createVM("vm", "--attach=data", "--read-ratio=0", "--iops=0")
-	c.WaitUntil("the store is full", func() bool { return strings.Contains(c.RunCommand("vm", "show", "vm"), "is full") })
+	c.WaitUntil("the store is full", func() bool {
+		isFilled := func(node *cluster.Node) bool { s := c.GetStore(node); return 100*s.UsedBytes > 80*s.CapacityBytes }
+		return strings.Contains(c.RunCommand("vm", "show", "vm"), "is full") && slices.ContainsFunc(c.stores, isFilled)
+	})
+
 	c.requireFailure("delete snapshots or add space", "snapshot", "create", "third", "--vm=vm")
 	c.requireFailure("space", "disk", "clone", "data", "copy", "--snapshot=first")
-	c.requireSnapshot("data", "first", expected)
+	c.RunCommand("disk", "export", "data", basePath, "--snapshot=first")
+	c.requireFile(basePath, expected)
+	c.RunCommand("disk", "export", "data", nextPath, "--snapshot=second", "--since", basePath)
+	c.requireFailure("space", "disk", "restore", "restored", nextPath)
+	require.NotRegexp(t, "restored|copy", c.RunCommand("disk", "list"))
+	c.RunCommand("disk", "update", "data", "--max-iops=100000")
+	c.RunCommand("vm", "attach", "stopped", "spare", "--overwrite")
+	c.RunCommand("vm", "detach", "stopped", "spare")
+	// A compaction can give the disk a quorum for a moment.
+	if output, err := c.TryCommand("disk", "resize", "spare", "--size=2MiB"); err != nil {
+		require.Contains(t, output, "is full")
+	} else {
+		require.Equal(t, uint64(2<<20), c.GetDisk("spare").SizeBytes)
+	}
+
 	c.RunCommand("snapshot", "delete", "first")
 	c.WaitForRequests("vm", 10000)
 	c.requireSnapshot("data", "second", second)
+	require.Zero(t, c.GetGuestStatus("vm").ErrorCount)
 }
 
 func TestRestoredControllerListsUnknownSnapshotsAndDeletesNone(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	expected := c.importDisk("data", 1)
 	c.RunCommand("snapshot", "create", "known", "--disk=data")
+	c.RunCommand("snapshot", "create", "deleted", "--disk=data")
 	restore := c.backUpController()
+	c.RunCommand("snapshot", "delete", "deleted")
 	c.RunCommand("snapshot", "create", "later", "--disk=data")
+	c.WaitUntil("every replica has applied the deletion", func() bool { return c.listSnapshots()[1].ReplicaCount == 3 })
 	restore()
-	c.WaitUntil("both are listed", func() bool {
+	c.WaitUntil("all are listed", func() bool {
 		snapshots, err := c.Operator.ListAllSnapshots(t.Context(), nil)
-		return err == nil && len(snapshots) == 2 && snapshots[1].ReplicaCount == uint32(len(c.GetNodes(pki.RoleStore)))
+		return err == nil && len(snapshots) == 3 && snapshots[2].ReplicaCount == uint32(len(c.GetNodes(pki.RoleStore)))
 	})
+	c.requireFailure("may have been deleted after the backup", "disk", "clone", "data", "copy", "--snapshot=deleted")
+	c.RunCommand("snapshot", "delete", "deleted")
 	unknown := c.listSnapshots()[1]
 	require.Equal(t, apiv1.SnapshotState_SNAPSHOT_STATE_UNKNOWN, unknown.State)
 	c.RunCommand("snapshot", "delete", unknown.Name)

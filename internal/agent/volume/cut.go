@@ -19,11 +19,11 @@ func (s *Set) CutDisks(snapshot vdisk.SnapshotID, diskIDs []uint64) (*client.Pen
 		if err != nil {
 			return nil, err
 		}
-		attachment, isStored := v.attachment.(*client.Attachment)
+		attachment, isStored := v.attachment.(interface{ UnwrapAttachment() *client.Attachment })
 		if !isStored {
 			return nil, fmt.Errorf("disk %s is not in the store", vdisk.ID(diskID))
 		}
-		attachments = append(attachments, attachment)
+		attachments = append(attachments, attachment.UnwrapAttachment())
 	}
 	if testhook.IsMutated(testhook.CutDisksSeparately) {
 		return cutDisksSeparately(snapshot, attachments)

@@ -12,6 +12,14 @@ import (
 // GrantDisk implements the operator API. A repeated call issues another grant,
 // which is harmless: only its last answer is used.
 func (c *Core) GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (*apiv1.GrantDiskResponse, error) {
+	if d, exists := c.disksByName.Get(request.Name); exists && c.Snapshots.IsCloneTarget(d.Id) {
+		return nil, apicall.NewStateError("a clone is being copied to disk %q; wait for it, or delete the disk", d.Name)
+	}
+	return c.IssueDiskGrant(request, operatorName)
+}
+
+// IssueDiskGrant is GrantDisk that may also fence a clone, as its next attempt must.
+func (c *Core) IssueDiskGrant(request *apiv1.GrantDiskRequest, operatorName string) (*apiv1.GrantDiskResponse, error) {
 	d, err := apicall.FindByName(&c.disksByName, "disk", request.Name)
 	if err == nil {
 		err = c.checkNotInUse(d)

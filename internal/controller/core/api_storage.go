@@ -51,7 +51,6 @@ func (c *Core) DeleteDisk(request *apiv1.DeleteDiskRequest) (query Query[*apiv1.
 			return 0, err
 		}
 		c.removeDisk(d, permit)
-		c.Snapshots.RemoveDisk(d.Id)
 		return d.Id, nil
 	})
 	if err != nil {

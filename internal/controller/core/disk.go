@@ -90,6 +90,7 @@ func (c *Core) removeDisk(d *disk, permit grants.Permit) {
 	c.disksByName.Delete(d.Name)
 	c.addTombstone(d.Id)
 	d.ledger.DeleteDisk(permit)
+	c.Snapshots.RemoveDisk(d.Id)
 }
 
 func (d *disk) buildView() *apiv1.Disk {

@@ -100,8 +100,17 @@ func checkSettingsApplied(c *Core, d *disk, sizeBytes uint64) (bool, error) {
 		return false, nil
 	}
 	v := d.vm
-	if v == nil || !v.IsActive || v.getDiskRevision() == 0 {
+	switch {
+	case v == nil || v.getDiskRevision() == 0:
 		return true, nil
+	case v.IsActive:
+	case v.attempt != nil || v.Start.GetTarget() != nil:
+		return false, nil // Its next copy may have been granted with the earlier settings.
+	case v.grants.IsStale():
+		reason, _ := c.explainStaleness(v)
+		return false, status.Errorf(codes.Aborted, "VM %q gets the settings of disk %q once it is found or started: %s", v.Spec.Name, d.Name, reason)
+	default:
+		return true, c.checkNoClaimant(v)
 	}
 	owner := c.getOwner(v)
 	if owner.IsUnreachable() {

@@ -169,7 +169,9 @@ func (c *Core) reconcileVM(v *vm) {
 	c.updateStaleness(v)
 	isOwnerUndecided := !v.IsActive && c.waitForDescription(v)
 	if v.attempt != nil && !isOwnerUndecided {
-		c.advanceAttempt(v)
+		if c.advanceAttempt(v); v.attempt == nil && (v.getDiskRevision() != 0 || v.findChangingDisk() >= 0) {
+			c.vmQueue.Push(v) // The changes of its disks have waited for the attempt.
+		}
 	}
 	if !isOwnerUndecided {
 		c.releaseUnfencedSources(v)

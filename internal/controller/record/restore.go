@@ -27,6 +27,8 @@ func MarkRestored(value Record) bool {
 		value.IsConfirmedDown, value.AbandonedIncarnations, value.IsPositionRestored = false, nil, true
 		value.AwaitedIncarnation = cmp.Or(value.AwaitedIncarnation, value.MountedIncarnation, value.Position.GetIncarnation())
 		value.MayHaveMissedRecovery = true
+	case *Snapshot:
+		value.IsRestored = true
 	case *Wave:
 		if value.Drain.GetEndUnixNs() == 0 && value.State != apiv1.WaveState_WAVE_STATE_ABORTED {
 			value.State, value.Reason, value.IsAlsoPaused = apiv1.WaveState_WAVE_STATE_ABORTED, restoredWaveReason, false

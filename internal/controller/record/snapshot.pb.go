@@ -31,8 +31,10 @@ type Snapshot struct {
 	VmName       string                 `protobuf:"bytes,4,opt,name=vm_name,json=vmName,proto3" json:"vm_name,omitempty"`
 	Disks        []*SnapshotDisk        `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
 	// The vdisk.SnapshotID of the latest attempt, which is saved before any node gets it. Zero between two attempts.
-	CutId         uint64 `protobuf:"fixed64,6,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
-	IsReady       bool   `protobuf:"varint,7,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	CutId   uint64 `protobuf:"fixed64,6,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	IsReady bool   `protobuf:"varint,7,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	// The record is from a backup. Its creation may have ended since, and it may have been deleted, unless a quorum has reported it.
+	IsRestored    bool `protobuf:"varint,8,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,13 @@ func (x *Snapshot) GetCutId() uint64 {
 func (x *Snapshot) GetIsReady() bool {
 	if x != nil {
 		return x.IsReady
+	}
+	return false
+}
+
+func (x *Snapshot) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
 	}
 	return false
 }
@@ -330,7 +339,7 @@ var File_internal_controller_record_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_snapshot_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/record/snapshot.proto\x12\x13drainless.record.v1\"\xd8\x01\n" +
+	")internal/controller/record/snapshot.proto\x12\x13drainless.record.v1\"\xf9\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
@@ -338,7 +347,9 @@ const file_internal_controller_record_snapshot_proto_rawDesc = "" +
 	"\avm_name\x18\x04 \x01(\tR\x06vmName\x127\n" +
 	"\x05disks\x18\x05 \x03(\v2!.drainless.record.v1.SnapshotDiskR\x05disks\x12\x15\n" +
 	"\x06cut_id\x18\x06 \x01(\x06R\x05cutId\x12\x19\n" +
-	"\bis_ready\x18\a \x01(\bR\aisReady\"q\n" +
+	"\bis_ready\x18\a \x01(\bR\aisReady\x12\x1f\n" +
+	"\vis_restored\x18\b \x01(\bR\n" +
+	"isRestored\"q\n" +
 	"\fSnapshotDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -83,6 +83,9 @@ func (s *session) sendReachedCut(state *segmentSession, previous vdisk.Version) 
 	}
 }
 
+// UnwrapAttachment returns a. It gives the argument of CutDisks for any type that embeds an Attachment.
+func (a *Attachment) UnwrapAttachment() *Attachment { return a }
+
 // PendingCut is a cut across disks that the replicas have yet to confirm.
 type PendingCut struct {
 	snapshot vdisk.SnapshotID

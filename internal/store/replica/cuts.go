@@ -140,6 +140,10 @@ func (s *segment) discardBlocksWithoutCuts(source *wire.SegmentState) error {
 		return nil
 	}
 	testhook.MarkBranch("replica.learner-emptied")
+	// Otherwise two sources that each list an unconfirmed cut of their own would empty the learner in turn.
+	if err := s.dropCutsMissingFrom(source); err != nil {
+		return err
+	}
 	if err := s.recordMutation(s.node.engine.DeleteSegment(s.key)); err != nil {
 		return err
 	}

@@ -192,6 +192,22 @@ func TestCutDelaysNoRequestAndWaitsForEarlierWrites(t *testing.T) {
 	}
 }
 
+// A restored controller deletes no unknown cut, so the voters can differ for good.
+func TestLearnerCopiesFromSourcesWithDifferentUnconfirmedCuts(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.overwriteSnapshot(o)
+	for _, id := range []vdisk.SnapshotID{2, 3} {
+		f.takeSnapshot(o, id)
+		f.RunFor(quietPeriod)
+	}
+	f.deleteSnapshot(2, 0, 2)
+	f.deleteSnapshot(3, 1, 2)
+	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
+	f.waitForRebuild()
+	f.requireRetained(3)
+}
+
 func TestCorruptRetainedVersionIsRepaired(t *testing.T) {
 	f := newCustomFixture(t, storetest.Config{ConfigureNode: func(config *replica.Config) { config.ScrubBytesPerSecond = 1 << 20 }}, 16, 16)
 	f.overwriteSnapshot(f.coldStart("a"))

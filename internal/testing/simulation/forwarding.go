@@ -156,7 +156,7 @@ func (g *guest) changePendingRequest() {
 		fillWords(g.modifyBytes(getDataAddress(slot), uint64(r.sectorCount*virtioblk.SectorBytes)), id)
 		g.recordEvent("guest changes the payload of %s to %d", r, id)
 	case virtioblk.TypeRead:
-		r.firstSector = (r.firstSector + sectorsPerBlock) % (hotSectorCount - r.sectorCount + 1)
+		r.firstSector = (r.firstSector + sectorsPerBlock) % (g.getUsableSectorCount() - r.sectorCount + 1)
 		header := virtioblk.Header{Type: r.kind, Sector: g.getFirstHotSector() + uint64(r.firstSector)}
 		header.Encode(g.modifyBytes(address+slotHeaderOffset, virtioblk.HeaderBytes))
 		g.recordEvent("guest changes the range of %s", r)

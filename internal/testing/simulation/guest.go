@@ -312,6 +312,7 @@ func (w *world) getFirstHotSector() uint64 {
 }
 
 func (g *guest) submitRequest(slot int, r *request) {
+	g.clampRequest(r)
 	g.oracle.recordSubmission(r)
 	address, sector := getSlotAddress(slot), g.getFirstHotSector()+uint64(r.firstSector)
 	g.storeWord(address, r.id)

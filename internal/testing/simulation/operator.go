@@ -10,7 +10,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/virtio/virtioblk"
 )
 
 const (
@@ -101,7 +100,7 @@ func (w *world) getVM() *apiv1.Vm {
 
 func (w *world) createVM() bool {
 	disk := &apiv1.DiskSpec{
-		SizeBytes:  (w.getFirstHotSector() + hotSectorCount) * virtioblk.SectorBytes,
+		SizeBytes:  w.getUsableBytes(),
 		QueueCount: queueCount, QueueDepth: queueSize,
 	}
 	return w.createVMWithDisk(disk)

@@ -249,20 +249,20 @@ func (o *oracle) recordCompletion(requestID uint64, status virtioblk.Status, dat
 			}
 		}
 	default:
-		o.checkRead(r, data)
+		o.checkSectors(r, o.getSectors(r), r.firstSector, r.id, o.time, data)
 	}
 }
 
-func (o *oracle) checkRead(r *request, data []byte) {
-	sectors := o.getSectors(r)
+// checkSectors checks the data that subject has read between startTime and endTime.
+func (o *oracle) checkSectors(subject any, sectors []register, firstSector int, startTime, endTime uint64, data []byte) {
 	for index := range sectors {
 		sector := data[index*virtioblk.SectorBytes:][:virtioblk.SectorBytes]
 		value := binary.LittleEndian.Uint64(sector)
 		if !bytes.Equal(sector[8:], sector[:len(sector)-8]) {
-			o.world.reportViolation(Durability, "%s returned damaged data in sector %d", r, r.firstSector+index)
-		} else if !sectors[index].checkRead(value, r.id, o.time) {
+			o.world.reportViolation(Durability, "%s returned damaged data in sector %d", subject, firstSector+index)
+		} else if !sectors[index].checkRead(value, startTime, endTime) {
 			o.world.reportViolation(Durability, "%s returned the data of request %d in sector %d, whose writes are %+v",
-				r, value, r.firstSector+index, sectors[index].writes)
+				subject, value, firstSector+index, sectors[index].writes)
 		}
 	}
 }

@@ -271,6 +271,7 @@ func (w *world) restoreControllers(backup *etcdState) {
 	}
 	w.recordEvent("etcd is restored to write %d of term %d", backup.leadership.Lineage.WriteCount, backup.leadership.Term)
 	w.controller.etcd, w.faults.hasEtcdRestore = backup, true
+	w.restoreCount++
 }
 
 // silenceWitnesses cuts some off from the controller for long enough to be replaced.

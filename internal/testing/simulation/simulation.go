@@ -93,16 +93,23 @@ type world struct {
 	// workload, unless it is nil, replaces the guest's random requests, and gets every free
 	// slot until it returns nil.
 	workload func(*boot) *request
+	// unusableSectorCount is the number of hot sectors to which the disk has yet to grow.
+	unusableSectorCount int
+	restoreCount        int
 	// activeAgent is the agent whose code is executing, or nil.
 	activeAgent *agent
 }
 
 // Run simulates one seed. It writes the events to traceOutput, which may be nil.
 func Run(seed uint64, traceOutput io.Writer) Result {
+	return runWithProfile(seed, traceOutput, selectProfile(seed))
+}
+
+func selectProfile(seed uint64) func(*storetest.Scheduler) profile {
 	if seed%stripedSeedInterval == 0 {
-		return runWithProfile(seed, traceOutput, drawStripedProfile)
+		return drawStripedProfile
 	}
-	return runWithProfile(seed, traceOutput, drawProfile)
+	return drawProfile
 }
 
 func runWithProfile(seed uint64, traceOutput io.Writer, createProfile func(*storetest.Scheduler) profile) Result {

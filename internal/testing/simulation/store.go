@@ -157,7 +157,7 @@ func (d *storeDaemon) sendHeartbeat() {
 		d.session.close()
 		return
 	}
-	if len(heartbeat.Segments) == 0 && d.Now()-d.heartbeatTime < heartbeatInterval {
+	if len(heartbeat.Segments)+len(heartbeat.Snapshots) == 0 && d.Now()-d.heartbeatTime < heartbeatInterval {
 		return
 	}
 	if len(heartbeat.Segments) > 0 && d.isTraced() {

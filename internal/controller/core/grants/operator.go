@@ -131,7 +131,7 @@ func (l *Ledger) EnsureImportComplete() error {
 	if _, err := l.Authorize(ForGrant); err != nil || !l.disk.IsIncomplete {
 		return err
 	}
-	return apicall.NewStateError("the import of disk %q has not completed; wait for it, or repeat it with --overwrite", l.disk.Name)
+	return apicall.NewStateError("the import or clone of disk %q has not completed; wait for it or delete the disk, or for an import repeat it with --overwrite", l.disk.Name)
 }
 
 // EnsureImportsComplete is EnsureImportComplete for every disk of the VM.

@@ -45,7 +45,6 @@ func (m *Manager) indexClone(value *record.DiskClone) {
 	c := &clone{DiskClone: value}
 	if s := m.byID[value.SnapshotId]; s != nil && value.Failure == "" {
 		c.source = s
-		s.cloneCount++
 	}
 	m.clones[value.DiskId] = c
 	m.cloneQueue.Push(c)
@@ -62,12 +61,25 @@ func (m *Manager) CloneDisk(request *apiv1.CloneDiskRequest) (apicall.Query[*api
 		if err != nil {
 			return 0, err
 		}
-		value := &record.DiskClone{DiskId: d.Id, SnapshotId: s.Id, SourceDiskId: saved.Id}
-		m.config.Writes.Create(value)
-		m.indexClone(value)
+		m.indexClone(writes.Edit(m.config.Writes, &record.DiskClone{DiskId: d.Id, SnapshotId: s.Id, SourceDiskId: saved.Id}))
 		return d.Id, nil
 	})
 	return m.watchClone(request.Name, diskID, true), err
+}
+
+// IsCloneTarget reports whether a copy to the disk has neither completed nor failed.
+func (m *Manager) IsCloneTarget(diskID uint64) bool {
+	c, d := m.clones[diskID], m.config.GetDisk(diskID)
+	return c != nil && c.source != nil && d != nil && d.IsIncomplete
+}
+
+func (m *Manager) isCloneSource(s *snapshot) bool {
+	for diskID, c := range m.clones {
+		if c.source == s && m.IsCloneTarget(diskID) {
+			return true
+		}
+	}
+	return false
 }
 
 // estimateDataBytes takes the data of the disk for that of its snapshot.
@@ -169,8 +181,8 @@ func (m *Manager) failCloneAttempt(c *clone, cause error) {
 // explainCloneFailure returns why no attempt may follow, or "".
 func (m *Manager) explainCloneFailure(c *clone, d *segments.Disk) string {
 	switch {
-	case c.source == nil:
-		return "its snapshot was deleted"
+	case c.source == nil || c.getSourceDisk() == nil:
+		return "its snapshot or its source disk was deleted"
 	case d.LastGrantNumber > c.GrantNumber:
 		return fmt.Sprintf("grant %d of an import or export has taken over the disk", d.LastGrantNumber)
 	case getGeneration(d) != 0:
@@ -181,8 +193,12 @@ func (m *Manager) explainCloneFailure(c *clone, d *segments.Disk) string {
 	return m.explainDamage(c.getSourceDisk())
 }
 
+// getSourceDisk returns nil once that disk is deleted.
 func (c *clone) getSourceDisk() *record.SnapshotDisk {
-	return c.source.Disks[slices.IndexFunc(c.source.Disks, func(saved *record.SnapshotDisk) bool { return saved.Id == c.SourceDiskId })]
+	if index := slices.IndexFunc(c.source.Disks, func(saved *record.SnapshotDisk) bool { return saved.Id == c.SourceDiskId }); index >= 0 {
+		return c.source.Disks[index]
+	}
+	return nil
 }
 
 func (m *Manager) startCopy(c *clone, d *segments.Disk) error {
@@ -209,9 +225,6 @@ func (m *Manager) startCopy(c *clone, d *segments.Disk) error {
 
 func (m *Manager) endClone(c *clone) {
 	m.cancelTask(c.task)
-	if c.source != nil {
-		c.source.cloneCount--
-	}
 	c.task, c.source = nil, nil
 	m.config.Notify(apicall.Topic{DiskID: c.DiskId})
 }

@@ -113,7 +113,7 @@ func (m *Manager) buildSnapshot(request *apiv1.CreateSnapshotRequest) (*record.S
 
 func (m *Manager) checkNewSnapshot(d *segments.Disk) error {
 	if d.IsIncomplete {
-		return apicall.NewStateError("the import of disk %q has not completed", d.Name)
+		return apicall.NewStateError("the import or clone of disk %q has not completed", d.Name)
 	}
 	if count := len(m.byDisk[d.Id]); count >= vdisk.MaxSnapshotCount {
 		return status.Errorf(codes.ResourceExhausted, "disk %q has %d snapshots, which is the maximum; delete one", d.Name, count)
@@ -129,6 +129,17 @@ func (m *Manager) checkNewSnapshot(d *segments.Disk) error {
 
 func (m *Manager) reconcileSnapshot(s *snapshot) {
 	if s.isRemoved || s.IsReady {
+		return
+	}
+	if s.IsRestored {
+		// Another attempt would give the name other contents. Without a tombstone, the cut is listed as unknown.
+		delete(m.byCutID, s.CutId)
+		writes.Set(m.config.Writes, s.Snapshot, &s.CutId, 0)
+		m.failCreation(s, errors.New("the controllers' records were restored"))
+		return
+	}
+	if err := m.checkSameDisks(s); err != nil {
+		m.failCreation(s, err)
 		return
 	}
 	if s.creation == nil {
@@ -168,6 +179,21 @@ func (m *Manager) reconcileSnapshot(s *snapshot) {
 	if s.CutId == 0 {
 		c.QueueAt(c.retryTime)
 	}
+}
+
+// checkSameDisks returns an error if the snapshot of a VM no longer has exactly that VM's disks.
+func (m *Manager) checkSameDisks(s *snapshot) error {
+	if s.VmName == "" {
+		return nil
+	}
+	disks, err := m.config.FindDisks(s.VmName, "")
+	if err != nil {
+		return errors.New(status.Convert(err).Message())
+	}
+	if !slices.EqualFunc(disks, s.Disks, func(d *segments.Disk, saved *record.SnapshotDisk) bool { return d.Id == saved.Id }) {
+		return fmt.Errorf("a disk of VM %q was attached or detached meanwhile", s.VmName)
+	}
+	return nil
 }
 
 func (c *creation) describeWait() string {
@@ -214,6 +240,10 @@ func (c *creation) startAttempt() error {
 		}
 		if otherID, _ := m.config.FindOwner(saved.Id); otherID != vmID {
 			return fmt.Errorf("disk %q has left its VM", saved.Name)
+		}
+		// A restored record may lack a growth, and the snapshot would then lose the end of the disk.
+		if !m.config.GetDisk(saved.Id).HasSurveyQuorum() {
+			return fmt.Errorf("no quorum of store nodes has confirmed the configuration of disk %q", saved.Name)
 		}
 		diskIDs = append(diskIDs, saved.Id)
 	}

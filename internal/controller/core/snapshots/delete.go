@@ -19,7 +19,7 @@ func (m *Manager) DeleteSnapshot(request *apiv1.DeleteSnapshotRequest) (*apiv1.D
 		if err != nil {
 			return 0, err
 		}
-		if s.cloneCount > 0 {
+		if m.isCloneSource(s) {
 			return 0, apicall.NewStateError("snapshot %q is being cloned; wait for the clone, or delete its disk", s.Name)
 		}
 		s.failure = status.Errorf(codes.Aborted, "snapshot %q was deleted", s.Name)
@@ -37,11 +37,17 @@ func (m *Manager) CheckDiskDeletion(diskID uint64, diskName string) error {
 	return nil
 }
 
-// RemoveDisk follows the deletion of a disk.
+// RemoveDisk follows the deletion of a disk. That of a VM's UEFI variables may have snapshots, which keep their other disks.
 func (m *Manager) RemoveDisk(diskID uint64) {
 	if c := m.clones[diskID]; c != nil {
 		m.cloneQueue.Push(c)
 	}
+	for _, s := range m.byDisk[diskID] {
+		if s.IsReady && len(s.Disks) > 1 {
+			writes.Edit(m.config.Writes, s.Snapshot).Disks = slices.DeleteFunc(slices.Clone(s.Disks), func(saved *record.SnapshotDisk) bool { return saved.Id == diskID })
+		}
+	}
+	delete(m.byDisk, diskID)
 }
 
 func (m *Manager) removeSnapshot(s *snapshot) {

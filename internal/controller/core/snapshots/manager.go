@@ -52,7 +52,7 @@ type Environment interface {
 
 // Grants is the part of the operator API that an import uses.
 type Grants interface {
-	GrantDisk(request *apiv1.GrantDiskRequest, operatorName string) (*apiv1.GrantDiskResponse, error)
+	IssueDiskGrant(request *apiv1.GrantDiskRequest, operatorName string) (*apiv1.GrantDiskResponse, error)
 	RenewDiskGrant(*apiv1.RenewDiskGrantRequest) (*apiv1.RenewDiskGrantResponse, error)
 	ReleaseDisk(*apiv1.ReleaseDiskRequest) (*apiv1.ReleaseDiskResponse, error)
 }
@@ -95,8 +95,6 @@ type snapshot struct {
 	creation *creation
 	// failure is why the creation has ended without a snapshot.
 	failure error
-	// cloneCount is the number of running copies that read it.
-	cloneCount int
 }
 
 // Load takes ownership of the records of snapshots and clones.

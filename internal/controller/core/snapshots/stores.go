@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -110,6 +111,8 @@ func (m *Manager) applyReport(s *storeSession, report *nodepb.SnapshotReport) {
 	for _, listed := range report.Snapshots {
 		if m.tombstones.Get(listed.Id) != nil {
 			deletedIDs = append(deletedIDs, listed.Id)
+		} else if known := m.byCutID[listed.Id]; known != nil && known.IsRestored && known.IsReady {
+			writes.Set(m.config.Writes, known.Snapshot, &known.IsRestored, m.buildView(known).ReplicaCount < vdisk.Quorum)
 		} else {
 			m.addUnknownCut(listed.Id, diskID)
 		}

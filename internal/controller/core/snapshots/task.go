@@ -35,7 +35,7 @@ func (m *Manager) grantTask(disks []*segments.Disk, onChange func()) (*task, err
 	name := slices.MinFunc(names, func(a, b string) int { return cmp.Compare(len(m.stores[a].tasks), len(m.stores[b].tasks)) })
 	t := &task{id: m.newID(), store: m.stores[name], onChange: onChange}
 	for _, d := range disks {
-		grant, err := m.config.Grants.GrantDisk(&apiv1.GrantDiskRequest{Name: d.Name}, vdisk.GetWorkerName(name))
+		grant, err := m.config.Grants.IssueDiskGrant(&apiv1.GrantDiskRequest{Name: d.Name}, vdisk.GetWorkerName(name))
 		if err != nil {
 			return nil, err
 		}

@@ -46,6 +46,8 @@ func (m *Manager) buildView(s *snapshot) *apiv1.Snapshot {
 		if s.creation != nil {
 			view.Problem = s.creation.problem
 		}
+	case s.IsRestored && view.Problem == "":
+		view.State, view.Problem = apiv1.SnapshotState_SNAPSHOT_STATE_UNKNOWN, "no quorum has reported it since the records were restored; it may have been deleted after the backup"
 	}
 	return view
 }
@@ -89,7 +91,7 @@ func (m *Manager) findReadable(name, diskName string) (*snapshot, *record.Snapsh
 	}
 	saved := s.findDisk(diskName)
 	switch view := m.buildView(s); {
-	case s.isUnknown:
+	case s.isUnknown || s.IsRestored && s.IsReady:
 		return nil, nil, apicall.NewStateError("snapshot %q cannot be read: %s", name, view.Problem)
 	case !s.IsReady:
 		return nil, nil, apicall.NewStateError("snapshot %q is still being created", name)
