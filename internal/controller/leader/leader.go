@@ -275,9 +275,9 @@ func (l *Leader) finishBatch(changeCount, groupCount int, writeCount uint64) {
 		l.etcdWriteCount += uint64(changeCount)
 	}
 	l.tracker.SetTime(time.Now())
-	l.tracker.NoteCommit()
+	l.tracker.RecordCommit()
 	if l.tracker.CheckTerm() == nil { // A new generation counts its writes from zero.
-		l.queue.NoteCommit(groupCount, writeCount)
+		l.queue.RecordCommit(groupCount, writeCount)
 	}
 	l.publishTracker()
 }

@@ -27,7 +27,7 @@ func (l *Leader) waitUntilOpen(ctx context.Context, logger *slog.Logger) error {
 	for loggedCause := ""; ; {
 		l.mutex.Lock()
 		l.tracker.SetTime(time.Now())
-		l.tracker.NoteCommit()
+		l.tracker.RecordCommit()
 		l.publishTracker()
 		isOpen, cause := l.tracker.IsOpen(), l.tracker.Describe().Cause
 		err := cmp.Or(l.tracker.CheckTerm(), l.checkIsolation(func() bool { return len(l.closedStatus.Controllers) > 1 }))
@@ -117,7 +117,7 @@ func (l *Leader) applyPositions(link *gatewayLink, batch *relay.Batch) {
 		if report := envelope.GetPositionReport(); report != nil {
 			l.applyPositionReport(link, envelope, report)
 		} else if position := envelope.GetStoreMessage().GetSavedPosition(); position != nil {
-			l.tracker.NoteSavedPosition(link.reports[envelope.Session], position)
+			l.tracker.ApplySavedPosition(link.reports[envelope.Session], position)
 		} else if remaining = append(remaining, envelope); envelope.Body == nil {
 			l.endReportedStream(link, envelope.Session)
 		}

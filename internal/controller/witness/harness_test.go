@@ -122,7 +122,7 @@ func (c *cluster) writeRecord() {
 func (c *cluster) commitChanges(changes ...record.Change) {
 	lineage := c.tracker.PrepareWrite(changes)
 	c.etcd.leadership, c.writeIDsByCount[lineage.WriteCount] = &record.Leadership{Term: c.etcd.leadership.Term, Lineage: lineage}, c.etcd.writeIDs
-	if c.tracker.NoteCommit(); c.tracker.CheckTerm() != nil {
+	if c.tracker.RecordCommit(); c.tracker.CheckTerm() != nil {
 		c.startTerm()
 	}
 }
@@ -141,7 +141,7 @@ func (c *cluster) savePosition(s *storeNode) {
 	if c.sendRequests(); s.request != nil {
 		s.position.FollowPosition(s.request)
 		s.request = nil
-		c.tracker.NoteSavedPosition(s.session, s.position.GetPosition())
+		c.tracker.ApplySavedPosition(s.session, s.position.GetPosition())
 	}
 	if position := c.tracker.GetWitnessedPosition(); position != nil {
 		c.followed = position

@@ -56,8 +56,8 @@ func (q *Queue) TakeBatch(maxBytes, maxChangeCount int) (changes []record.Change
 	return changes, groupCount
 }
 
-// NoteCommit records that etcd has every group that was taken, at writeCount of the lineage.
-func (q *Queue) NoteCommit(groupCount int, writeCount uint64) {
+// RecordCommit records that etcd has every group that was taken, at writeCount of the lineage.
+func (q *Queue) RecordCommit(groupCount int, writeCount uint64) {
 	q.CommittedCount += uint64(groupCount)
 	if last := len(q.unwitnessedBatches) - 1; last >= 0 && q.unwitnessedBatches[last].writeCount == writeCount {
 		q.unwitnessedBatches = q.unwitnessedBatches[:last]

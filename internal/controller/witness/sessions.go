@@ -16,7 +16,7 @@ const ResponseTimeout = 3 * time.Second
 // Session identifies one stream of a node. It is never reused.
 type Session uint64
 
-// Request asks the store node of Session to save Position durably. NoteSavedPosition takes its answer.
+// Request asks the store node of Session to save Position durably. ApplySavedPosition takes its answer.
 type Request struct {
 	Session  Session
 	Position *nodepb.LogPosition
@@ -117,8 +117,8 @@ func (t *Tracker) TakeRequests() (requests []Request) {
 	return requests
 }
 
-// NoteSavedPosition applies the answer to a Request.
-func (t *Tracker) NoteSavedPosition(id Session, position *nodepb.LogPosition) {
+// ApplySavedPosition applies the answer to a Request.
+func (t *Tracker) ApplySavedPosition(id Session, position *nodepb.LogPosition) {
 	if s, _ := t.sessions.Get(id); s != nil && position.GetTermId() == getCurrentTerm(t.lineage).Id && position.GetWriteCount() >= s.requestedCount {
 		s.savedCount = s.requestedCount
 		t.settle()

@@ -68,7 +68,7 @@ type Tracker struct {
 	phase          phase
 
 	// lineage has every edit, prepared is that of the last PrepareWrite, and committed that of the
-	// last NoteCommit. lineage is modified only while hasEdit is set, and the others never are.
+	// last RecordCommit. lineage is modified only while hasEdit is set, and the others never are.
 	lineage, prepared, committed *record.Lineage
 	hasEdit                      bool
 	// editWriteCount is the write that has, or will have, the latest edit.
@@ -128,8 +128,8 @@ func (t *Tracker) PrepareWrite(changes []record.Change) *record.Lineage {
 	return t.prepared
 }
 
-// NoteCommit records that etcd has committed the result of the last PrepareWrite.
-func (t *Tracker) NoteCommit() {
+// RecordCommit records that etcd has committed the result of the last PrepareWrite.
+func (t *Tracker) RecordCommit() {
 	t.committed = t.prepared
 	t.settle()
 }

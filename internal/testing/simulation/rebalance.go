@@ -46,7 +46,7 @@ func (w *world) rebalanceStores() {
 	w.network.setConditions(faultFreeConditions, faultFreeConditions)
 	hasStarted := func() bool {
 		for _, d := range w.stores {
-			d.noteChange()
+			d.recordChange()
 		}
 		return w.result.Counts["proposal"] > proposalCount
 	}

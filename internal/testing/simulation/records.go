@@ -99,13 +99,13 @@ func (c *controller) scheduleCommit() {
 		t.commit()
 		t.commit = nil
 		t.tracker.SetTime(c.getWallTime())
-		if t.tracker.NoteCommit(); t.tracker.CheckTerm() != nil {
+		if t.tracker.RecordCommit(); t.tracker.CheckTerm() != nil {
 			c.recordEvent("the term ends: %v", t.tracker.CheckTerm())
 			c.crash()
 			c.start()
 			return
 		}
-		t.queue.NoteCommit(groupCount, lineage.WriteCount)
+		t.queue.RecordCommit(groupCount, lineage.WriteCount)
 		c.updateTracker(func(*witness.Tracker) {})
 	})
 }
@@ -189,7 +189,7 @@ func (d *storeDaemon) answerSaveRequest(s *session, position *nodepb.LogPosition
 		saved := d.savePosition(position)
 		s.sendOrdered(&s.uplinkTime, func() {
 			if d.controller.term == s.term {
-				d.controller.updateTracker(func(tracker *witness.Tracker) { tracker.NoteSavedPosition(witness.Session(s.id), saved) })
+				d.controller.updateTracker(func(tracker *witness.Tracker) { tracker.ApplySavedPosition(witness.Session(s.id), saved) })
 			}
 		})
 	})

@@ -51,9 +51,9 @@ func (w *world) configureStore(scheduler *storetest.Scheduler, config *replica.C
 	requestCommit := config.RequestCommit
 	config.RequestCommit = func() {
 		requestCommit()
-		d.noteChange()
+		d.recordChange()
 	}
-	config.OnReport = d.noteChange
+	config.OnReport = d.recordChange
 	config.OnIncarnation = func() { d.session.close() }
 	config.Recorder = &replicaObserver{oracle: &w.oracle, node: d.name, engine: config.Engine}
 	config.MaxSealCount, config.MissingBlockTimeout = w.profile.maxSealCount, w.profile.maxFaultDuration
@@ -98,7 +98,7 @@ func (d *storeDaemon) connect() {
 		Incarnation: hello.Position.Incarnation, FailureDomain: hello.FailureDomain, MachineId: hello.MachineId,
 	}
 	s.sendHello(report, func(leader *core.Core) { leader.ConnectStore(d.name, s.id, hello) })
-	d.noteChange()
+	d.recordChange()
 }
 
 func (d *storeDaemon) handleCommand(s *session, command *nodepb.StoreCommand) {
@@ -130,11 +130,11 @@ func (d *storeDaemon) handleCommand(s *session, command *nodepb.StoreCommand) {
 		s.close()
 	}
 	node.ScheduleTick()
-	d.noteChange()
+	d.recordChange()
 	d.interruptRemoval(d.name, d.result.Counts["configuration"] > configCount)
 }
 
-func (d *storeDaemon) noteChange() {
+func (d *storeDaemon) recordChange() {
 	d.hasChanged = true
 	if d.session.isOpen() && !d.isHeartbeatScheduled {
 		d.isHeartbeatScheduled = true
@@ -149,7 +149,7 @@ func (d *storeDaemon) sendHeartbeat() {
 		return
 	}
 	if d.hasChanged {
-		d.noteChange()
+		d.recordChange()
 		d.hasChanged = false
 	}
 	heartbeat, err := d.nodeSession.CreateHeartbeat()
