@@ -229,7 +229,7 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 	c.config.Logger.Warn("a host runs a VM that had no record; adopting it", "vm", spec.Name, "host", h.Name, "grant", report.GrantNumber)
 	v.reporters, placeholder.reporters = placeholder.reporters, nil
 	for _, reporter := range v.reporters {
-		c.noteCopyReport(v, reporter, reporter.reports[spec.Id])
+		c.recordCopyReport(v, reporter, reporter.reports[spec.Id])
 	}
 	return nil
 }

@@ -129,7 +129,7 @@ func (c *Core) applyResult(h *host, result *apiv1.AttemptResult) {
 		if a := v.attempt; a != nil && a.Id == result.AttemptId && a.source == h && a.Result == nil {
 			v.grants.ApplyRefusal(a.GrantNumber, result.HighestGrantNumber)
 		}
-		c.noteReportedGrant(v, h, max(result.GrantNumber, result.HighestGrantNumber))
+		c.applyReportedGrant(v, h, max(result.GrantNumber, result.HighestGrantNumber))
 		c.vmQueue.Push(v)
 	}
 	if a := c.attempts.Get(result.AttemptId); a != nil && a.Source == h.Name {

@@ -25,8 +25,8 @@ func (v *vm) isBoundTo(h *host) bool {
 	return h.Name == v.Owner.GetHost() || slices.Contains(v.boundHosts, h)
 }
 
-// noteReportedGrant follows each message of h that names a grant of v.
-func (c *Core) noteReportedGrant(v *vm, h *host, grantNumber uint32) {
+// applyReportedGrant follows each message of h that names a grant of v.
+func (c *Core) applyReportedGrant(v *vm, h *host, grantNumber uint32) {
 	if v.isBoundTo(h) {
 		v.grants.ApplyReportedNumber(grantNumber)
 	} else if grantNumber > v.LastGrantNumber && v.surveyedSessions[h] != h.link.GetSession() {
@@ -38,8 +38,8 @@ func (c *Core) noteReportedGrant(v *vm, h *host, grantNumber uint32) {
 	}
 }
 
-// noteClaim follows each report of h about v.
-func (c *Core) noteClaim(v *vm, h *host, report *nodepb.CopyReport) {
+// applyClaim follows each report of h about v.
+func (c *Core) applyClaim(v *vm, h *host, report *nodepb.CopyReport) {
 	switch {
 	case v.isBoundTo(h):
 		delete(v.claims, h)

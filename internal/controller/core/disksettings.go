@@ -147,8 +147,8 @@ func (d *disk) fillDiskSpec(spec *apiv1.DiskSpec) {
 	spec.Id, spec.SizeBytes, spec.MaxIops, spec.MaxBytesPerSecond = d.Id, d.SizeBytes, d.MaxIops, d.MaxBytesPerSecond
 }
 
-// noteDiskChange follows each new configuration, and each change of health, of a segment of d.
-func noteDiskChange(c *Core, d *disk, hasNewConfiguration bool) {
+// applyDiskChange follows each new configuration, and each change of health, of a segment of d.
+func applyDiskChange(c *Core, d *disk, hasNewConfiguration bool) {
 	isGrowing := d.RequestedBytes > d.SizeBytes
 	if hasNewConfiguration && c.storage.UpdateSize(d.Disk) {
 		copySettingsToVM(c, d)
@@ -179,8 +179,8 @@ func (v *vm) getDiskRevision() (revision uint64) {
 	return revision
 }
 
-// requireDiskSettings waits for an open attempt, whose destination may have a smaller disk than the guest would then see.
-func requireDiskSettings(c *Core, v *vm, h *host) {
+// ensureDiskSettingsSent waits for an open attempt, whose destination may have a smaller disk than the guest would then see.
+func ensureDiskSettingsSent(c *Core, v *vm, h *host) {
 	if v.getDiskRevision() == 0 || v.attempt != nil || h != c.getOwner(v) || v.calls.HasUnanswered(calls.AddDisk) {
 		return
 	}

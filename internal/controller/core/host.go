@@ -142,7 +142,7 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 	switch {
 	case v != nil:
 		domainVM{c, v}.recordSavedImage(h, report)
-		c.noteCopyReport(v, h, report)
+		c.recordCopyReport(v, h, report)
 	case c.hasTombstone(report.VmId):
 		if hasCopy(report) {
 			h.link.Send(calls.NewRevokeCommand(report.VmId, report.GrantNumber+1, true))

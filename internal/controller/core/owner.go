@@ -71,9 +71,9 @@ func (c *Core) reconcileOwnership(v *vm) {
 func (c *Core) applyCopyAction(v *vm, h *host, action ownership.Action) {
 	switch report := h.reports[v.Spec.Id]; action {
 	case ownership.Keep:
-		c.requireSegmentUpdates(v, h)
+		c.ensureSegmentUpdatesSent(v, h)
 		advanceDiskChange(c, v, h)
-		requireDiskSettings(c, v, h)
+		ensureDiskSettingsSent(c, v, h)
 		v.ensureSettingsSaved(h)
 		v.grants.MarkImportsComplete()
 		if h == c.getOwner(v) && v.attempt == nil && report.OutgoingAttemptId != 0 {

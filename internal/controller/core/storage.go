@@ -94,7 +94,7 @@ func (e storageEnvironment) Send(session uint64, storeCommand *nodepb.StoreComma
 }
 
 func (e storageEnvironment) NotifyDisk(diskID uint64, hasNewConfiguration bool) {
-	noteDiskChange(e.c, e.c.disks[diskID], hasNewConfiguration)
+	applyDiskChange(e.c, e.c.disks[diskID], hasNewConfiguration)
 	if v := e.c.disks[diskID].vm; v != nil && (hasNewConfiguration || v.Start != nil) {
 		if hasNewConfiguration {
 			v.configurationUnixNs = e.c.clock.Now().UnixNano()

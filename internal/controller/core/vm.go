@@ -127,10 +127,10 @@ func (c *Core) registerVM(v *vm) {
 	}
 }
 
-// noteCopyReport keeps what only this report says, since a report without a copy is not retained.
-func (c *Core) noteCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
-	c.noteReportedGrant(v, h, report.GrantNumber)
-	c.noteClaim(v, h, report)
+// recordCopyReport keeps what only this report says, since a report without a copy is not retained.
+func (c *Core) recordCopyReport(v *vm, h *host, report *nodepb.CopyReport) {
+	c.applyReportedGrant(v, h, report.GrantNumber)
+	c.applyClaim(v, h, report)
 	c.vmQueue.Push(v)
 	c.saveUEFIVariables(v, h, report)
 	c.applyDiskImpact(v, h, report)
@@ -270,8 +270,8 @@ func (v *vm) buildAssignment(permit grants.Permit, holder *record.Holder, source
 	return assignment
 }
 
-// requireSegmentUpdates gives h every configuration that has changed since its disk was created.
-func (c *Core) requireSegmentUpdates(v *vm, h *host) {
+// ensureSegmentUpdatesSent gives h every configuration that has changed since its disk was created.
+func (c *Core) ensureSegmentUpdatesSent(v *vm, h *host) {
 	var changeCount, tokenCount uint64
 	for _, d := range v.disks {
 		changeCount, tokenCount = changeCount+d.GetChangeCount(), tokenCount+min(d.GetChangeCount(), uint64(len(d.Segments)))
