@@ -14,6 +14,8 @@ const (
 	// A guest that would take many pages into its pause sends them twice more.
 	busyRoundLead = 32 * time.Millisecond
 	flushLead     = 4 * time.Millisecond
+	// minBusyRoundBytes is below negligibleBytes, because all pauses of a host share its link at a barrier.
+	minBusyRoundBytes = 32 << 10
 )
 
 // waitForBarrier returns at pauseTime. Until then it keeps the dirty set small.
@@ -37,7 +39,7 @@ func (c *Copier) waitForBarrier(ctx context.Context, pauseTime time.Time) error 
 	if err := c.sendRoundAhead(ctx, pauseTime, lastRoundLead, 0); err != nil {
 		return err
 	}
-	if err := c.sendRoundAhead(ctx, pauseTime, busyRoundLead, negligibleBytes); err != nil {
+	if err := c.sendRoundAhead(ctx, pauseTime, busyRoundLead, minBusyRoundBytes); err != nil {
 		return err
 	}
 	if err := c.idleUntil(ctx, pauseTime.Add(-flushLead)); err != nil {
