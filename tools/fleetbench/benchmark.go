@@ -265,7 +265,7 @@ func (b *benchmark) getStatus(ctx context.Context) (*apiv1.ClusterStatus, error)
 }
 
 func (b *benchmark) waitForStatus(ctx context.Context, subject string, isDone func(*apiv1.ClusterStatus) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout+b.scaleTime(time.Hour))
 	defer cancel()
 	for printTime := time.Now(); ; time.Sleep(pollInterval) {
 		status, err := b.getStatus(ctx)

@@ -29,7 +29,8 @@ import (
 // One process cannot have a socket for every host, and one World must see every host, since any
 // two may hand off. So proxy processes hold the TLS streams and send the heartbeats, and
 // exchange all other messages with the World over a socket pair. An envelope with a node's name opens a
-// session, one without a body ends it, and session zero makes every host connect anew.
+// session, one without a body ends it, and session zero makes every host connect anew. Toward a proxy, a node's
+// name stops that host's agent or, with session zero, starts it, so that a reboot ends without a backoff.
 const (
 	proxyVariable = "FLEETBENCH_PROXY"
 	// With 10,000, a proxy that is short of CPU falls into a loop of reconnects: see journal/measurements/fleet-scale.md.
@@ -134,14 +135,25 @@ func startProxy(fleet *simhost.Fleet, config proxyConfig) (*proxyProcess, error)
 	var handle func(*simhost.World, *relay.Envelope)
 	handle = func(world *simhost.World, envelope *relay.Envelope) {
 		h, number := world.GetHost(envelope.Node), envelope.Session
-		end := func() { p.outgoing <- &relay.Envelope{Session: number} }
+		var startAgent func()
+		startAgent = func() {
+			if h.IsUp() {
+				p.outgoing <- &relay.Envelope{Node: h.Name}
+			} else {
+				world.Schedule(pollInterval, startAgent)
+			}
+		}
+		end := func() {
+			p.outgoing <- &relay.Envelope{Session: number, Node: h.Name}
+			startAgent()
+		}
 		switch current := sessions[h.Name]; {
 		case envelope.Body != nil && current.number == number:
 			h.HandleCommand(current.link, envelope.GetHostCommand())
 		case envelope.Body != nil:
 		case current.number > number:
 		case !h.IsUp():
-			// The proxy reconnects during a reboot, and the Hello follows at its end.
+			// It went down without a session, so the Hello follows at the end of the reboot.
 			world.Schedule(pollInterval, func() { handle(world, envelope) })
 		default:
 			link := &simhost.Link[nodepb.HostMessage]{OnClose: end, Send: func(message *nodepb.HostMessage) {
@@ -175,9 +187,9 @@ func (p *proxyProcess) stop() {
 type proxy struct {
 	outgoing    chan *relay.Envelope
 	lastSession atomic.Uint64
-	// started is closed by the first envelope.
-	started   chan struct{}
-	startOnce sync.Once
+	// links has the configuration of each host, and stopFunctions ends its agent.
+	links         map[string]nodelink.Config
+	stopFunctions map[string]context.CancelFunc
 	// sessions maps a session number to its *proxySession.
 	sessions sync.Map
 }
@@ -207,20 +219,14 @@ func runProxy(encodedConfig string) error {
 			return dialer.DialContext(ctx, "tcp", address)
 		}),
 	}
-	p := &proxy{started: make(chan struct{}), outgoing: make(chan *relay.Envelope, envelopeQueueLength)}
+	p := &proxy{links: map[string]nodelink.Config{}, stopFunctions: map[string]context.CancelFunc{}, outgoing: make(chan *relay.Envelope, envelopeQueueLength)}
 	for _, index := range config.HostIndexes {
 		name := formatHostName(index)
 		credentials, err := issueCredentials(config.AuthorityDirectory, config.CredentialsDirectory, pki.RoleHost, name)
 		if err != nil {
 			return err
 		}
-		link := nodelink.Config{Transport: transport.New(credentials, nil), Addresses: config.Controllers, DialOptions: options}
-		go func() {
-			<-p.started
-			_ = nodelink.Run(context.Background(), link, nodelink.OpenHost, func(ctx context.Context, stream nodelink.HostStream) error {
-				return p.serveStream(ctx, name, stream)
-			})
-		}()
+		p.links[name] = nodelink.Config{Transport: transport.New(credentials, nil), Addresses: config.Controllers, DialOptions: options}
 	}
 	return exchangeEnvelopes(os.Stdin, p.outgoing, p.deliverEnvelopes)
 }
@@ -229,10 +235,30 @@ func (p *proxy) deliverEnvelopes(batch []*relay.Envelope) {
 	for _, envelope := range batch {
 		p.deliverEnvelope(envelope)
 	}
-	p.startOnce.Do(func() { close(p.started) })
+	if len(p.stopFunctions) == 0 {
+		for name := range p.links {
+			p.startAgent(name)
+		}
+	}
+}
+
+func (p *proxy) startAgent(name string) {
+	ctx, cancel := context.WithCancel(context.Background())
+	p.stopFunctions[name] = cancel
+	go func() {
+		_ = nodelink.Run(ctx, p.links[name], nodelink.OpenHost, func(ctx context.Context, stream nodelink.HostStream) error {
+			return p.serveStream(ctx, name, stream)
+		})
+	}()
 }
 
 func (p *proxy) deliverEnvelope(envelope *relay.Envelope) {
+	if envelope.Node != "" {
+		if p.stopFunctions[envelope.Node](); envelope.Session == 0 {
+			p.startAgent(envelope.Node)
+		}
+		return
+	}
 	if envelope.Session == 0 {
 		for _, value := range p.sessions.Range {
 			value.(*proxySession).cancel()
