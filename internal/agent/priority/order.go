@@ -7,8 +7,9 @@ import (
 
 // A host's work is ordered: pauses, then replays, then idle segments' fences, then teardown. See journal/decisions/work-order.md.
 const (
-	// maxReplayDeferral leaves a carried request most of its client's timeout.
-	maxReplayDeferral = 60 * time.Millisecond
+	// maxReplayDeferral outlasts the default pause deadline, so that a late Commit does not
+	// queue behind replays, and leaves a carried request the rest of its client's 200 ms.
+	maxReplayDeferral = 120 * time.Millisecond
 	// After minStormPauseCount pauses at a barrier, their replays get stormTeardownDelay without teardowns, which then
 	// begin teardownInterval apart. The pauses of an ordinary drain also coincide, since the pacer ends their copies together.
 	minStormPauseCount = 4
