@@ -17,18 +17,23 @@ type RetainedSpace struct {
 	ChunkCount int
 }
 
-// measurementPause lets a woken waiter take the engine's mutex, which a measurement would otherwise take again first.
-const measurementPause = 50 * time.Microsecond
+const (
+	// measurementPause lets a woken waiter take the engine's mutex, which a measurement would otherwise take again first.
+	measurementPause = 50 * time.Microsecond
+	// pausedChunkCount records, about 1 ms of work, also cause a pause: a daemon with one processor reads no socket meanwhile.
+	pausedChunkCount = 2048
+)
 
 // MeasureRetainedSpace reads no index page, and holds the engine's mutex for DigestFanout chunks at a time.
 func (e *Engine) MeasureRetainedSpace(key SegmentKey) RetainedSpace {
 	space := RetainedSpace{ExclusiveBytes: map[vdisk.SnapshotID]uint64{}}
-	covers := new(layerCovers)
+	covers, nextPauseCount := new(layerCovers), pausedChunkCount
 	for firstChunk := uint64(0); firstChunk < maxChunkCount; {
 		e.mutex.Lock()
 		firstChunk = space.addGroup(e.getSegment(key), firstChunk, covers)
 		hasSleepers := e.mutex.sleeperCount.Load() > 0
-		if e.mutex.Unlock(); hasSleepers {
+		if e.mutex.Unlock(); hasSleepers || space.ChunkCount >= nextPauseCount {
+			nextPauseCount = space.ChunkCount + pausedChunkCount
 			time.Sleep(measurementPause)
 		}
 	}
