@@ -138,7 +138,10 @@ func (t *task) run(ctx context.Context, poolConfig pool.Config, start *nodepb.St
 	case start.GetCutId() != 0:
 		return image.CutDisks(ctx, vdisk.SnapshotID(start.GetCutId()), disks)
 	case request != nil && len(disks) == 1:
-		source, err := image.OpenSnapshot(ctx, storePool, request.Grant, request.Segments, start.Disks[0].Disk.GetSizeBytes())
+		// One goroutine serves each direction of a connection, and the writes alone saturate it.
+		readPool := pool.New(poolConfig)
+		defer readPool.Close()
+		source, err := image.OpenSnapshot(ctx, readPool, request.Grant, request.Segments, start.Disks[0].Disk.GetSizeBytes())
 		if err != nil {
 			return err
 		}
