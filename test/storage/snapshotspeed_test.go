@@ -20,7 +20,7 @@ import (
 )
 
 // startSpeedCluster skips the test unless DRAINLESS_SPEED_DIRECTORY names a tmpfs with 40 GiB.
-func startSpeedCluster(t *testing.T, historyDirectory string) *testCluster {
+func startSpeedCluster(t *testing.T, storeCount int, historyDirectory string) *testCluster {
 	if os.Getenv("DRAINLESS_SPEED_DIRECTORY") == "" {
 		t.Skip("it only prints figures; set DRAINLESS_SPEED_DIRECTORY")
 	}
@@ -28,7 +28,7 @@ func startSpeedCluster(t *testing.T, historyDirectory string) *testCluster {
 	directory, err := os.MkdirTemp("", "drainless-speed-") //nolint:usetesting // t.TempDir may already be in another TMPDIR.
 	require.NoError(t, err)
 	return &testCluster{Fixture: clustertest.StartFixture(t, cluster.Config{
-		Size: cluster.Size{StoreCount: 3, ControllerCount: 1, HostCount: 1}, StoreDirectory: directory, TemporaryDirectories: []string{directory},
+		Size: cluster.Size{StoreCount: storeCount, ControllerCount: 1, HostCount: 1}, StoreDirectory: directory, TemporaryDirectories: []string{directory},
 		HistoryDirectory: historyDirectory, OmitReplicaRecords: true,
 	})}
 }
@@ -41,7 +41,7 @@ func (c *testCluster) timeCommand(arguments ...string) {
 
 func TestSpeedOfSnapshotOfLargeDisk(t *testing.T) {
 	directory := t.TempDir()
-	c := startSpeedCluster(t, directory)
+	c := startSpeedCluster(t, 3, directory)
 	c.createVM("vm", "--disk-size=4TiB", "--iops=5000", "--block-sizes=4KiB")
 	time.Sleep(2 * time.Second)
 	baselineTime := clock.Now()
@@ -94,7 +94,7 @@ func (c *testCluster) measureIOPS(diskName string, readRatio int, duration time.
 }
 
 func TestSpeedWith32Snapshots(t *testing.T) {
-	c := startSpeedCluster(t, "")
+	c := startSpeedCluster(t, 3, "")
 	diskNames, directory := []string{"plain", "layered"}, t.TempDir()
 	for _, name := range diskNames {
 		c.RunCommand("disk", "create", name, "--size=2GiB")
@@ -129,12 +129,13 @@ func TestSpeedWith32Snapshots(t *testing.T) {
 }
 
 func TestSpeedOfClone(t *testing.T) {
-	c := startSpeedCluster(t, "")
-	c.importDisk("data", 2048)
-	c.RunCommand("snapshot", "create", "base", "--disk=data")
-	for range 2 {
-		c.timeCommand("disk", "clone", "data", "copy", "--snapshot=base")
-		c.RunCommand("disk", "delete", "copy")
-		time.Sleep(2 * time.Second)
+	for _, storeCount := range []int{3, 8} {
+		t.Run(fmt.Sprint(storeCount, "-store-nodes"), func(t *testing.T) {
+			c := startSpeedCluster(t, storeCount, "")
+			c.importDisk("data", 2048)
+			c.RunCommand("snapshot", "create", "base", "--disk=data")
+			c.timeCommand("disk", "clone", "data", "copy", "--snapshot=base")
+			t.Log("the clone is on", c.GetDisk("copy").Stores)
+		})
 	}
 }
