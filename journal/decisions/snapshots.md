@@ -50,6 +50,46 @@ Between two snapshots, about 0.6% of the blocks were overwritten at random. Ceph
 
 Under `scenarios/crashes.yaml`, 83 snapshots were taken during 110 faults. None failed, and each passed the history check and read the same twice. All 20 clones of PostgreSQL passed.
 
+## On 32 idle cores
+
+Three alternating runs each, on AMD EPYC vCPUs with real processes, three store nodes on tmpfs and TLS. "Before" lacks the two changes below.
+
+| Case | Target | Before | After |
+|---|---|---|---|
+| Slowest of 20 `snapshot create` of a running 4 TiB disk, ms | 1,000 | 33, 40, 36 | 41, 39, 36 |
+| Slowest of 20 `disk resize`, ms | 1,000 | 82, 80, 76 | 81, 80, 76 |
+| Slowest request in the 0.3 s from a snapshot, ms | 10 | 3.7, 3.5, 3.4 | 5.1, 4.1, 4.1 |
+| The same from a resize, which follows a snapshot | 10 | **10.8**, 5.8, **11.7** | 6.1, 5.9, 5.6 |
+| The same before any snapshot | | 4.4, 4.8, 4.1 | 4.7, 4.0, 5.3 |
+| Reads with 32 snapshots, of about 101,000 IOPS | 95% | | 99.8%, 96.7%, 104.9% |
+| First overwrites, of about 80,000 IOPS | 80% | | 99.1%, 94.8%, 96.8% |
+| Slowest incremental export of 14, 56, 216 and 363 MiB, ms | Proportional | | 112, 254, 716, 999 |
+| Slower of two clones of 2 GiB, GiB/s | 1 | **0.56, 0.57, 0.57** | **0.64, 0.64, 0.67** |
+
+The reads' earlier 93% came from one pair of 3 s. Each run now has four pairs in both orders, and runs still differ by 8 points, so the cost of the layers is below the noise. The read path did not change. Ceph was not measured again.
+
+**The slow request.** A lightly loaded node has one Go processor. The measurement of the snapshots' space paused only for a waiter on the engine's mutex, but with one processor nobody reads a socket, and so nobody waits, until the runtime preempts it after 10 ms.
+It now also sleeps after each 2,048 chunk records. That was inferred from the code and the 10 ms, and not traced. The cost is a measurement, and so a heartbeat, that takes up to about twice as long on an idle node.
+
+## The clone misses 1 GiB/s on three nodes
+
+A `perf` profile of three clones on 8 reserved cores of a busy machine has 13.4 CPU-seconds per GiB, which by itself bounds 8 cores at 0.6 GiB/s.
+
+| Goroutines | CPU-seconds per GiB | Largest parts | Per goroutine |
+|---|---|---|---|
+| Writers of connections: three of writes, and the read replies | 4.6 | Socket 2.0, AES 1.3, copies 0.5, CRC 0.5 | **About 1.2** |
+| The nodes' readers | 3.7 | AES 0.9, socket 0.7, copies 0.7, engine 0.6 | **About 1.2** |
+| The nodes' maintenance | 2.6 | `fallocate` on tmpfs 2.5 | 0.9 |
+| The worker's readers | 1.0 | AES, copies, socket | 0.3 |
+| Commits | 0.8 | File writes | 0.3 |
+
+**Roofline.** Each of three nodes gets every byte over one TLS connection, with one goroutine at each end. That allows about 0.8 GiB/s, however many cores there are. A bare TLS copy takes 0.9 and 1.1 CPU-seconds per GiB at its two ends, so even that is at 0.9 GiB/s.
+More needs several connections per node for one attachment, which the store's client does not have, or a disk whose segments are on more nodes.
+
+| Attempt | Result |
+|---|---|
+| Read the source over separate connections, so that a node's reader does not also serve the reads | 0.57 to 0.64 GiB/s. Kept |
+
 ## Not built
 
 A restored controller cannot adopt later snapshots. A running VM's stopped device cannot be cut, since its requests are not known to be replayed. A node that has lost a commit copies its segments' snapshots again.
