@@ -74,6 +74,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A controller that had once run alone stayed a second leader](bugs/controller/controller-with-own-etcd-second-leader.md)
 - [The current records refused nodes that outdated ones had admitted](bugs/controller/current-records-refuse-node.md)
 - [A deposed leader answered from its old records](bugs/controller/deposed-leader-answers-from-old-records.md)
+- [Disk operations gave wrong answers beside restores and failovers](bugs/controller/disk-operations-raced-with-restores.md)
 - [A backup saved a wiped controller's empty records](bugs/controller/early-backup-saves-lost-records.md)
 - [The embedded etcd never recovered from its quota](bugs/controller/embedded-etcd-nospace.md)
 - [The backup of an empty controller replaced the only good one](bugs/controller/empty-controller-overwrites-backup.md)
@@ -392,6 +393,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A host was safe before its VMMs had exited](bugs/waves/safe-before-vmm-exit.md)
 - [A host that was powered off as safe to reboot blocked cold starts](bugs/waves/safe-host-blocks-cold-starts.md)
 - [Two safe hosts withdrew each other](bugs/waves/safe-hosts-block-each-other.md)
+- [A machine with two agents was reported safe](bugs/waves/second-agent-leaves-machine-safe.md)
 - [A second hook started before the first hook's reboot](bugs/waves/second-hook-before-reboot.md)
 - [A hook held up other hosts with the same machine id](bugs/waves/shared-machine-id-blocks-other-hosts.md)
 - [A wave of one stage skipped its canary if the sample VM was migrating or stopped](bugs/waves/single-stage-skips-canary.md)
@@ -424,7 +426,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [When to pause, and how to throttle](decisions/convergence.md)
 - [Saving records, and checking it](decisions/core-invariants.md)
 - [A damaged VM record](decisions/damaged-records.md)
-- [Design review](decisions/design-review.md)
+- [Design reviews](decisions/design-review.md)
 - [Growing, limiting and attaching disks online](decisions/disk-changes.md)
 - [Importing and exporting disks](decisions/disk-images.md)
 - [The store on a real disk](decisions/disk-path.md)

@@ -27,3 +27,41 @@ One machine cannot answer it. At 0.9 ms of CPU time each, 2,010 pauses need 57 m
 **The median is the product's.** The roofline is two round trips of 2.3 ms and 30 x 0.3 ms of CPU time on 4 cores, about 7 ms, against 20. Load alone takes 12.5 ms with 80 KB of last pages. It has no profile. One lead: the agents run at real-time priority in a pause, and these machines' tunnels are ordinary processes on the same cores.
 
 Run 2's spread is that of all starts. The report has the spread of 99.5% only since these runs.
+
+## One machine for each host
+
+The second question was whether the tail came from machines with both a source and a destination. Each of the 268 hosts got a machine of 2 cores, the same total.
+The report now logs each attempt, and each machine sampled its CPU states every 100 ms. No run had a violation or an I/O error, and every pause carried 1,024 requests.
+
+| Run | Change | Machines left out | Pause p50, p99, p99.9 (ms) | Rolled back | Spread of 99.5%, and of all starts (ms) |
+|---|---|---|---|---|---|
+| 3 | A last round for over 32 KiB | None | 13, 144, 301 | 23 | 276, 276 |
+| 4 | And replays wait up to 120 ms | 66 of 334 host machines | 14, 79, 144 | 9 | 21, 26 |
+| 5 | The same | 66 of 334 | 15, 73, 89 | 0 | 33, 156 |
+| 6 | The same | 66 of 334 | 14, 79, 132 | 0 | 153, 391 |
+
+Machines were left out **before** each run, by a probe of 15 s that adds up the stalls of over 10 ms of a real-time thread on each core, plus 0.7 of the previous score. The best 134 became sources.
+Two thirds of the machines had almost no stall, and the worst 1.4 s.
+
+**The median was bytes.** A host's 15 pauses each sent 80 KB over a tunnel of 100 to 200 MiB/s, which is 6 to 12 ms. The guess of real-time agents starving the tunnel was not needed.
+The round 32 ms before the barrier now runs for over 32 KiB, not 128. On one machine that alone took the median from 53 to 4 KB and did not change the pause, 2.8 against 3.3 ms on a busy machine.
+Here it left 8 to 20 KB, and Load fell from 12.5 to 7.3 ms together with the new layout. Sending only a page's changed bytes was considered and not built: it would help only the stand-in, since QEMU sends its own last pages.
+
+**The tail of run 3 had two causes.** 22 of its 30 pauses over 100 ms were of two sources, with 77% and 67% steal time in those 100 ms. Their pauses ended at common instants, so the whole machine had stood still for 120 to 240 ms.
+Six others had a Commit that took 160 to 200 ms, to a slow destination, and that left 45 to 60 ms after that destination's first. At 60 ms it began its deferred replays, 18 MB, probably ahead of its answer.
+Replays now wait for up to 120 ms, which outlasts the pause deadline. That change and the selection of machines came together, so the gain of each is not known. It costs the other guests of a host up to 60 ms more stall, only while a pause is stuck.
+
+**Selection by earlier steal time fails, again.** Dropping the 70 machines with the most steal time in run 3's own warm-up would have left a p99 of 151 ms.
+
+**The store's machines were not selected in runs 4 to 6,** and one had 59% steal time. With another node down, about half of the disks needed it for a quorum, which fits their hold after 9 to 30 s instead of 6.
+The late starts of run 6 were spread over many hosts, and most had sent nothing for over 300 ms, which fits an announcement that waited for that node's echo. Neither was confirmed.
+
+| Run 3: a host's last VM (s) | Half | 90% | The last |
+|---|---|---|---|
+| Command received | 2.2 | 2.5 | 77.4 |
+| Pause begun | 40.08 | 40.09 | 110.7 |
+| Resumed | 40.12 | 40.16 | 110.8 |
+| Disks held | 46.5 | 47.0 | 119.8 |
+
+Sources and destinations were 76% and 86% idle until then: they waited for the store, whose injected latency is up to 35 s, to answer the first echo. The last four hosts repeated a rolled-back attempt, and waited for that echo again.
+The roofline of a pause is two round trips of 2 ms and 15 x 0.3 ms of CPU time on 2 cores, about 6 ms, against a median of 14.
