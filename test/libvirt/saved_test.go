@@ -147,10 +147,12 @@ func TestASaveKeepsTheGuestThroughFaults(t *testing.T) {
 	const olderPath, latestPath, xmlPath = "/var/guest/older.save", "/var/guest/latest.save", "/var/guest/latest.xml"
 	bootID, imageID := d.getBootID(), d.waitForImageID("")
 	d.host.runVirsh("save", d.name, olderPath)
+	d.waitForState(stateStopped)
 	d.host.runVirsh("restore", olderPath)
 	d.writeMarker("latest")
 	d.waitForImageID(imageID)
 	d.host.runVirsh("save", d.name, latestPath)
+	d.waitForState(stateStopped)
 	writeFile(t, filepath.Join(d.host.directory, xmlPath), d.host.runVirsh("save-image-dumpxml", latestPath))
 	output, err := d.host.tryVirsh("restore", olderPath, "--xml", xmlPath)
 	require.Error(t, err, output)
