@@ -89,7 +89,7 @@ Fifteen migrations each under fio, as median and maximum in ms:
 | Also a limit of 2 ms | 81, 101 | 135, 161 |
 | The cache, and 256 requests | 78, 95 | 137, 241 |
 
-The final figures in docs/libvirt.md use the benchmark's disk load instead. Its three runs of one build had a p99 of 142, 93 and 119 ms, so the other cores' load matters more than any of these options. No run on 32 idle cores was made: do that first.
+Later runs use the benchmark's disk load instead. [The gap's profile](../measurements/libvirt-gap.md) has them, and four more attempts.
 
 The agents ran at normal priority: this machine refuses to raise `RLIMIT_RTPRIO` and `RLIMIT_NICE` for the unprivileged user.
 
@@ -97,6 +97,10 @@ The agents ran at normal priority: this machine refuses to raise `RLIMIT_RTPRIO`
 
 The 132 cases ran three times with faults of 3 s. In the last run 127 kept the guest running, and 5 lost it to a kill of the only QEMU that had its memory; its disks had every marker afterwards. The 72 cases of the agents, lease servers, hosts and the destination's libvirtd also ran with `-fault-duration 18s` and the daemons built with `-race`: every guest ran on, and no race was reported.
 
+They ran once more with the saved images above, with the same 127 and 5. The 11 faults of a save passed on libvirt 12.9 with QEMU 11.1, and with Debian 13's own libvirt and QEMU 10.0. So did a restart of the agent at 18 times from 2 ms to 2 s into a save.
+
+Two failures were the tests' own. `virsh destroy` right after a start of libvirtd killed QEMU while libvirt was reconnecting to it, and then reported that the domain was not running; the test now suspends it first. And at a load average of 300, no sample before the 100th migration had all 1,024 requests in flight for two minutes; the test now slows the storage while it waits.
+
 ## Next
 
-KVM, the package's units under systemd, AppArmor and vhost-net are untested. A rollback after the destination's QEMU has announced the guest's address is corrected only by the guest's next frame. `--moved-externally` cannot be changed after the creation.
+KVM, libvirtd itself under systemd, AppArmor and vhost-net are untested. A rollback after the destination's QEMU has announced the guest's address is corrected only by the guest's next frame. `--moved-externally` cannot be changed after the creation.
