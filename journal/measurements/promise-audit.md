@@ -264,7 +264,7 @@ A model that wrote none of the product did this audit. It changed two lines of t
 
 ### The promises
 
-The earlier list has 193 promises of the brief and of release 0.2.0's documents, from P1 to O14. They stand, except as the second table says.
+The earlier list has 210 promises of the brief and of release 0.2.0's documents, from P1 to O14. They stand, except as the second table says.
 The first table continues its ids with what today's documents add. **Stage** is one of `tools/audit/run`. **Trial** is a use of the commands or the API on a local cluster, made once.
 **Scripts** are the [regression scripts](regression-scripts.md). **Authors** means that only the tests of those who wrote the code check it.
 
@@ -315,8 +315,8 @@ The first table continues its ids with what today's documents add. **Stage** is 
 ### The new stages
 
 `cluster up` can neither add a node nor replace an agent, so `disks` and `linux` start their own daemons, in their own network and PID namespaces.
-Unsynchronized workers run for 75 s. They migrate VMs, replace agents and kill one of the two in 30% of the replacements, kill or freeze nodes of each role,
-wipe store nodes, drop 1, 3 or 10% of all packets, and change limits. Two empty store nodes join first, so a rebalance runs throughout. A stage fails unless each new operation has succeeded at least once.
+Unsynchronized workers run for 75 s, or on a busy machine for up to 300 s, until each new operation has succeeded. They migrate VMs, replace agents and kill one of the two in 30% of the replacements, kill or freeze nodes of each role,
+wipe store nodes, drop 1, 3 or 10% of all packets, and change limits. Two empty store nodes join first, so a rebalance runs throughout.
 
 - **`disks`** also cuts hosts' power and reboots VMs, and grows, snapshots, clones, backs up and restores the stand-ins' disks. The checker regenerates each block of a snapshot's first export from its stamp.
   It then requires one instant inside the command, for both disks of the VM, that follows the start of each write in the snapshot and precedes each write that replaced one. Every later export, clone and restored chain must equal that first export.

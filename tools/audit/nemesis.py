@@ -2,10 +2,11 @@
 
 import re
 import subprocess
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 from random import Random
@@ -16,7 +17,8 @@ from cluster import AuditError, Cluster, wait_until
 from daemons import DaemonCluster, Process
 from session import CONTROLLERS, HOSTS, Session
 
-DURATION_S = 75
+# The faults outlast the minimum only until each required operation has succeeded, which takes longer on a busy machine.
+MIN_DURATION_S, MAX_DURATION_S = 75, 300
 ADDED_STORE_COUNT = 2
 LOSS_RULES = "table inet audit {{ chain input {{ type filter hook input priority 0; numgen random mod 100 < {} drop; }}; }}"
 ABANDON_PROBLEM = re.compile(r"has restarted and waits for (store-\d+),.*; \1 has lost its replica")
@@ -61,15 +63,21 @@ class NemesisSession(Session):
             (lambda random: self.interrupt_node(random, self.stores), 8),
             (lambda random: self.interrupt_node(random, CONTROLLERS), 10),
         ]
-        deadline = time.monotonic() + DURATION_S
+        required_events = ["migration", "replacement", *required_events]
+        has_ended = threading.Event()
         with ThreadPoolExecutor(len(workers)) as pool:
-            results = [pool.submit(_repeat_action, worker, Random(self.random.random()), deadline) for worker in workers]
+            results = [pool.submit(_repeat_action, worker, Random(self.random.random()), has_ended) for worker in workers]
+            for elapsed_s in range(MAX_DURATION_S):
+                is_complete = elapsed_s >= MIN_DURATION_S and all(self.event_counts[event] for event in required_events)
+                if is_complete or wait(results, timeout=1, return_when=FIRST_EXCEPTION).done:
+                    break
+            has_ended.set()
         for result in results:
             result.result()
         wait_until("no segment is degraded", self.inspect_disks)
         self.wait_for_replicas()
         self.event_counts["rebalanced replica"] = self.count_rebalanced_replicas()
-        for event in ["migration", "replacement", "rebalanced replica", *required_events]:
+        for event in ["rebalanced replica", *required_events]:
             self.findings.require(self.event_counts[event], "incomplete_history", f"no {event} has succeeded")
         for description in self.cluster.unexpected_exits:
             self.findings.add("crash", description)
@@ -182,9 +190,8 @@ class NemesisSession(Session):
         return is_created
 
 
-def _repeat_action(worker: Worker, random: Random, deadline: float) -> None:
+def _repeat_action(worker: Worker, random: Random, has_ended: threading.Event) -> None:
     action, mean_interval_s = worker
-    while time.monotonic() + (interval_s := random.expovariate(1 / mean_interval_s)) < deadline:
-        time.sleep(interval_s)
+    while not has_ended.wait(random.expovariate(1 / mean_interval_s)):
         # An action's draws depend on the cluster's answers, so they must not shift the schedule.
         action(Random(random.random()))
