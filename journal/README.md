@@ -552,6 +552,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The control plane at 40,000 hosts](measurements/fleet-scale.md)
 - [The controllers with the real fleet's disks](measurements/full-fleet.md)
 - [Measuring a migration's I/O stall in production](measurements/io-stall.md)
+- [The guest's gap under libvirt](measurements/libvirt-gap.md)
 - [Checks that were loosened for busy machines](measurements/loosened-checks.md)
 - [The promise audit](measurements/promise-audit.md)
 - [Published figures: the fleet benchmark and 45,000 handoffs](measurements/published-fleet.md)

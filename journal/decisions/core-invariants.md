@@ -35,4 +35,16 @@ The guess was that the comparison would catch nearly all. It cannot where anothe
 
 **Removing 20 whole statements.** `tools/mutate-writes.py 20270110 20` also removes the assignment, so the static test cannot help. Three of the 20, from 179, survived: a disk's mark after an unrecorded migration, the tombstone after a start that presumed a host down, and the record of a host that only the replicas know. `unrecordedcopy_test.go` now fails for each. At that rate about 25 of the other 159 have no test of their effect.
 
-**Size of `Core`.** It had 496 methods, and 445 after the grants had moved. Machines and controllers took about 90, waves about 130, and features, attempts, calls and the store API 34. It declares 191. The calls of the operator API that moved are promoted from three embedded services.
+**Removing every write.** That estimate was too low. The tool now compiles once, with a switch around each write, and runs only the tests that reach it.
+
+| Step | Survivors |
+|---|---|
+| The first run over all writes | 68 of 200. No test of the core reached 27, mostly of snapshots, disk settings and hot-plug. |
+| Rules for every written record in the harness, simulated nodes that take those commands, tests of the rest, and a pattern that also finds writes through an alias | 21 of 263 |
+| Tests of those, and of two new writes; three redundant writes deleted in all | 0 of 265, at commit 51cad858 |
+| A new seed, 202701100731 | 0 of 20 |
+
+The hope was that shared invariants would catch most. Rules for a record's fields and for a wave's count of emptied hosts cover only about six. Most survivors were effects that no scenario produced, so they needed about 45 short tests in virtual time.
+The pattern finds only statements of one line, and a statement that assigns several fields is removed whole. Nothing makes a new write get a test, except running the tool.
+
+**Size of `Core`.** It had 496 methods, and 445 after the grants had moved. Machines and controllers took about 90, waves about 130, and features, attempts, calls and the store API 34. It declares 196. The calls of the operator API that moved are promoted from three embedded services.
