@@ -324,3 +324,28 @@ wipe store nodes, drop 1, 3 or 10% of all packets, and change limits. Two empty 
   A striped disk moves between the guests by hot-plug, and grows each time. Each guest must find the other's counter on it, and must read back a write to its new last block.
 
 A stand-in keeps using its disk's first size, so only Linux writes to a grown range. No stage loses packets at the network's edge, or has libvirt or a NIC.
+
+The snapshot check can fail. Its unit test has six wrong snapshots, and in a real run it rejected all 16 snapshots when their commands' times were moved a second earlier or later.
+
+### Findings
+
+No run or trial lost a write or returned wrong data.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| **An idle 4 GiB guest rolled back in every migration to a busy host** on QEMU 7.2, at 91 to 100 ms. Release 0.3.0 paused it for 16 to 22 ms. The destination's new background allocation fell behind QEMU's stream. | The script `idle-qemu-guest-rolls-back`, bisected to dc774d4a | Fixed by f4feee5d. The script passes. |
+| **A snapshot that was deleted after a backup was `ready` after its restore**, with no replica, and its clone retried for ever. | Trial | Fixed: it is `unknown`, and cannot be read. The trial was repeated. |
+| **An export of a clone in progress ended the clone** for good, by taking a higher grant. | Trial | Fixed: the export is refused. The trial was repeated. |
+| An incremental export with `--overwrite` could replace its own base's manifest. | Trial | Fixed by 241d800d. The trial was repeated. |
+| A late change made two agents with one machine id never safe to reboot. Every script that starts several agents without `--machine-id` then had a drain that never ended. | A repeat of the scripts | See the final run below. |
+| The benchmark never started a VM that was lost while the records were closed, because it was `unknown`. The run was invalid. | Stage `stores`, seed 7401 | The auditor added that state to the benchmark's operator. |
+| `pki revoke` printed its result with backslash escapes. | Trial | The auditor removed the newline that caused it. |
+| One store node was wiped, a host lost power, and another store node restarted, within 2 s. That host's disk then waited for `store abandon`. | The seeded nemesis, seed 7410 | This is the rule of verification, and the message names the command. The guarantees listed it only for disks of 0.2.0, and now name this case. |
+| An export that gets SIGKILL leaves its hidden temporary file. | Trial | Documented. |
+| Three messages were misleading: for an empty `--snapshot`, for a clone in progress, and the date of an unknown snapshot. | Trial | Fixed. |
+
+### Wrong guesses
+
+- A guest that stopped writing to its hot-plugged disk looked like a lost request. Its `dd` had created a regular file in place of the departed device's node.
+- The wipe first waited until no segment was degraded. Under continuous faults and packet loss some replica nearly always lacks writes, so it timed out or never came.
+- A fixed 75 s of faults was too short at a load average above 100, when one export took 12 s. Three runs failed only for lack of a clone, a restore or a migration.
