@@ -142,6 +142,8 @@ type Message struct {
 	QemuCpu *v1.QemuCpu `protobuf:"bytes,110,opt,name=qemu_cpu,json=qemuCpu,proto3" json:"qemu_cpu,omitempty"`
 	// Prepare.
 	DiskBaseline *v1.DiskBaseline `protobuf:"bytes,120,opt,name=disk_baseline,json=diskBaseline,proto3" json:"disk_baseline,omitempty"`
+	// Prepare of an attempt that waits for a barrier: the requests that the disks have pending.
+	ExpectedReplayCount uint32 `protobuf:"varint,130,opt,name=expected_replay_count,json=expectedReplayCount,proto3" json:"expected_replay_count,omitempty"`
 	// Refused and Aborted: this destination would fail again.
 	IsFailurePermanent bool `protobuf:"varint,10,opt,name=is_failure_permanent,json=isFailurePermanent,proto3" json:"is_failure_permanent,omitempty"`
 	// Running: the time from Loaded until the guest's first step, if it is known.
@@ -257,6 +259,13 @@ func (x *Message) GetDiskBaseline() *v1.DiskBaseline {
 		return x.DiskBaseline
 	}
 	return nil
+}
+
+func (x *Message) GetExpectedReplayCount() uint32 {
+	if x != nil {
+		return x.ExpectedReplayCount
+	}
+	return 0
 }
 
 func (x *Message) GetIsFailurePermanent() bool {
@@ -1112,7 +1121,7 @@ var File_internal_handoff_handoff_proto protoreflect.FileDescriptor
 
 const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a\x1einternal/rpc/nodepb/host.proto\"\x83\x05\n" +
+	"\x1einternal/handoff/handoff.proto\x12\x14drainless.handoff.v1\x1a\x14api/v1/handoff.proto\x1a\x12api/v1/types.proto\x1a\x1einternal/rpc/nodepb/host.proto\"\xb8\x05\n" +
 	"\aMessage\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.drainless.handoff.v1.KindR\x04kind\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1d\n" +
@@ -1127,7 +1136,8 @@ const file_internal_handoff_handoff_proto_rawDesc = "" +
 	"\x14highest_grant_number\x18\b \x01(\rR\x12highestGrantNumber\x12'\n" +
 	"\x0fvmm_description\x18\t \x01(\fR\x0evmmDescription\x120\n" +
 	"\bqemu_cpu\x18n \x01(\v2\x15.drainless.v1.QemuCpuR\aqemuCpu\x12?\n" +
-	"\rdisk_baseline\x18x \x01(\v2\x1a.drainless.v1.DiskBaselineR\fdiskBaseline\x120\n" +
+	"\rdisk_baseline\x18x \x01(\v2\x1a.drainless.v1.DiskBaselineR\fdiskBaseline\x123\n" +
+	"\x15expected_replay_count\x18\x82\x01 \x01(\rR\x13expectedReplayCount\x120\n" +
 	"\x14is_failure_permanent\x18\n" +
 	" \x01(\bR\x12isFailurePermanent\x12&\n" +
 	"\x0fresume_delay_ns\x18\v \x01(\x03R\rresumeDelayNs\x12<\n" +

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"drainless/internal/agent/pacer"
 	"drainless/internal/agent/priority"
@@ -77,6 +78,8 @@ type Endpoint struct {
 	config     Config
 	bulkSlots  *semaphore.Weighted
 	budget     *peerBudget
+	// preparations spaces the starts of synchronized attempts.
+	preparations *rate.Limiter
 	// streams maps an attemptKey to the *stream that its Prepare has opened.
 	streams sync.Map
 }
@@ -89,7 +92,7 @@ func NewPacer() *pacer.Pacer { return pacer.New(getMaxWriterCount()) }
 // NewEndpoint returns an Endpoint that does not accept connections yet.
 func NewEndpoint(config Config) *Endpoint {
 	config.Transport = config.Transport.WithProtocols(append(handoffProtocol.ListNames(), config.OtherProtocols...))
-	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), budget: newPeerBudget()}
+	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), budget: newPeerBudget(), preparations: rate.NewLimiter(rate.Every(preparationInterval), 1)}
 }
 
 // Listen returns the listener for Serve.

@@ -42,6 +42,9 @@ type outgoingLink struct {
 
 // Dial is a Dialer.
 func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link, error) {
+	if err := e.waitForPreparationTurn(ctx, command); err != nil {
+		return nil, err
+	}
 	defer processors.Reserve()() // Disk requests must not wait behind the TLS handshake.
 	event := newPhaseEvent(command.Assignment, e.config.Host, command.Destination)
 	e.reachPhase(*event, PhasePrepare)
@@ -184,6 +187,7 @@ func (l *outgoingLink) WaitForChunkAck() (report []byte, err error) {
 
 func (l *outgoingLink) AnnouncePause(lead time.Duration) error {
 	l.endYielding()
+	postponeCollection(lead)
 	l.endAnnouncement = l.endpoint.config.Pauses.AnnouncePause(lead)
 	context.AfterFunc(l.ctx, l.endAnnouncement)
 	return l.writeFrame(framePauseNotice, false, []byte{byte(min(lead/leadUnit+1, math.MaxUint8))})

@@ -60,6 +60,7 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		} else {
 			lead := time.Duration(payload[0]) * leadUnit
 			s.beginIncomingPause(lead)
+			postponeCollection(lead)
 			if lead > leadUnit {
 				s.barrierTime = time.Now().Add(lead)
 			}
@@ -142,6 +143,7 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 			target.freeCount.Store(int64(GetChannelCount(message.Assignment.Spec.MemoryBytes)))
 			s.channelTarget.Store(target)
 			s.endpoint.streams.Store(s.key, s)
+			go s.reserveReplayHeap(message.ExpectedReplayCount)
 			created.NotifyLaunched(func() error { return s.writeFrame(frameLaunched, true) })
 		}
 	})

@@ -158,6 +158,9 @@ func (t *Transfer) sendGuest(guest vmm.Instance, volumes *volume.Set) (err error
 	prepare := t.newMessage(handoff.Kind_KIND_PREPARE)
 	prepare.Assignment, prepare.VmmDescription, prepare.QemuCpu = command.Assignment, guest.Describe(), guest.GetMachine().GetCpu()
 	prepare.DiskBaseline = t.config.DiskBaseline
+	if command.Options.GetWaitForBarrier() {
+		prepare.ExpectedReplayCount = uint32(volumes.CountPendingRequests())
+	}
 	if err := t.link.SendPrepare(prepare); err != nil {
 		return err
 	}

@@ -19,3 +19,11 @@ func (s *Set) CountRequests() (requestCount, slowCount uint64) {
 	}
 	return requestCount, slowCount
 }
+
+// CountPendingRequests returns the requests that a pause would carry now.
+func (s *Set) CountPendingRequests() (pendingCount int) {
+	for _, v := range s.listBlockVolumes() {
+		pendingCount += v.device.GetPendingCount()
+	}
+	return pendingCount
+}

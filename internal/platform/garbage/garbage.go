@@ -20,8 +20,10 @@ func ComputePercent(liveBytes, maxGarbageBytes uint64) int {
 }
 
 // GetLiveBytes returns the heap that the last collection has found in use.
-func GetLiveBytes() uint64 {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+func GetLiveBytes() uint64 { return readMetric("/gc/heap/live:bytes") }
+
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
 	return samples[0].Value.Uint64()
 }

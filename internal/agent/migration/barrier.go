@@ -1,0 +1,48 @@
+package migration
+
+import (
+	"context"
+	"time"
+
+	"drainless/internal/platform/garbage"
+	"drainless/internal/rpc/nodepb"
+)
+
+// See journal/decisions/work-order.md for the measurements behind these values.
+const (
+	// preparationInterval separates the starts of a host's synchronized attempts. Their handshakes,
+	// launches and first rounds would otherwise all take CPU time from the guests at one moment.
+	preparationInterval = 350 * time.Millisecond
+	// From a barrier's announcement until replayDuration after its time, the heap
+	// may grow by replayAllowanceBytes without a collection.
+	replayDuration       = 400 * time.Millisecond
+	replayAllowanceBytes = 192 << 20
+	// replayBytesPerRequest is the heap of one replay and its outcome, with 4 KiB of data.
+	replayBytesPerRequest = 6 << 10
+	// A smaller replay fits in the heap that an idle agent has.
+	minReservedReplayCount = 128
+	maxReservedReplayCount = 2048
+)
+
+// waitForPreparationTurn delays only an attempt that waits for a barrier afterwards.
+func (e *Endpoint) waitForPreparationTurn(ctx context.Context, command *nodepb.StartAttempt) error {
+	if !command.Options.GetWaitForBarrier() {
+		return nil
+	}
+	return e.preparations.Wait(ctx)
+}
+
+// postponeCollection keeps the garbage collector out of the pauses that begin after lead, and out of their replays.
+func postponeCollection(lead time.Duration) {
+	if lead > leadUnit {
+		garbage.Postpone(replayAllowanceBytes, lead+replayDuration)
+	}
+}
+
+// reserveReplayHeap takes the page faults of a replay ahead of its pause. Those of several
+// replays at once delay each other, and no request of a VM completes before its replay has begun.
+func (s *stream) reserveReplayHeap(replayCount uint32) {
+	if replayCount >= minReservedReplayCount {
+		context.AfterFunc(s.openCtx, garbage.ReserveHeap(int(min(replayCount, maxReservedReplayCount))*replayBytesPerRequest))
+	}
+}
