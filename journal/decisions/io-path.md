@@ -203,3 +203,28 @@ There (AMD EPYC) a write cost 86 µs and a read 39, at 215,000 and 528,000 a sec
 memory that moves between caches. Of those 53, AES-GCM is 9, the sockets' copies about 9, tmpfs about 8, and checksums 3. Kernel TLS has VAES and saves two copies, and is the largest step left.
 
 A first run on a new VM measures its hypervisor: commits that touched new memory gave 81,000 writes a second. Write the memory once beforehand.
+
+## A later profile on 32 vCPUs
+
+Rates of 224,000 writes and 512,000 reads were once measured for e5a5bb6, and 193,000 and 467,000 later for this code. That is no regression, but two machines: e5a5bb6 itself
+reached 186,000 to 203,000 and 432,000 to 458,000 when the two alternated.
+
+A profile of the whole machine (AMD EPYC, family 25), at 216,000 writes and 533,000 reads a second:
+
+| | Writes | Reads |
+|---|---|---|
+| CPU time per request, guest / host / store, µs | 4 / 28 / 62 | 3 / 15 / 21 |
+| Idle | 40% | 39% |
+| Rate with no idle vCPU, at that cost | 340,000 | 820,000 |
+| Store: receiving or sending, with TLS | 20% receiving | 37% sending |
+| Store: engine | 29% storing, a third of it waiting for the mutex; 10% commits; 12% compaction | 31% asynchronous reads, 11% index |
+
+No stage is saturated: a connection's reader is busy for half of the time, and so are the goroutines that commit and compact. Both targets are above the rate of a machine with no idle time, so a request must get cheaper.
+For reads, copies are 15% of all CPU time, AES-GCM 8%, wake-ups of other CPUs 10% and checksums 3%. This kernel has no TLS module, so kernel TLS could not be tried.
+
+| Attempt, one run each | Before | After |
+|---|---|---|
+| Reno instead of BBR, whose pacing timers were in the profile (shipped for [another reason](pacer.md)) | 218,000 writes at 100 µs; 536,000 reads at 39 | 216,000 at 94; 533,000 at 39 |
+| Compaction never waits between steps, on a disturbed machine | 188,000 writes | 169,000 |
+| A node that is short of CPU time does not queue bulk requests, on that machine | 188,000 writes | 169,000 |
+| At light load, a host scans its rings every 16 ms ([work-order.md](work-order.md)), on 4 vCPUs | 3.97 packets and 155 / 175 µs of host and store | 1.84 packets and 134 / 144 µs, on vCPUs that were 15% slower |

@@ -38,3 +38,13 @@ Each daemon had its own network namespace behind a router that dropped packets, 
 ## Cost
 
 A host that was never a destination now has two connections per store node too. A busy host has up to 50 more timer ticks a second. Fences and registrations are not repeated, so a loss can still delay the report that a disk is held.
+
+## With Reno on the store's links
+
+Those links now use Reno ([pacer.md](pacer.md)), so the cases were repeated, with no socket option for the timeout.
+
+| Case | Cores | Result |
+|---|---|---|
+| One store node down and 1% loss | 8 idle | 0 of 40,226 requests over 200 ms; the longest took 78 |
+| Commit lost twice | 8 idle | Pause p99 27 ms |
+| 1% loss on every link, 1,767 and 1,850 paced handoffs | 24 at a load average of 100 | Pause p99 12 and 12 ms, p99.9 87 and 82, longest 88 and 83. Over 200 ms: 0.7% and 6.5% of the requests |
