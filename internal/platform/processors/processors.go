@@ -95,18 +95,13 @@ func AdjustMaxProcs(ctx context.Context) {
 	defer ticker.Stop()
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	previousTime, previousCPUTime := time.Now(), getCPUTime()
-	var lateness waitEstimate
-	var dueTime time.Time
-	defer batch.period.Store(0)
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case dueTime = <-ticker.C:
+		case <-ticker.C:
 		}
 		now, cpuTime := time.Now(), getCPUTime()
-		lateness.recordSample(now.Sub(dueTime), float64(cpuTime-previousCPUTime)/float64(now.Sub(previousTime)))
-		batch.period.Store(int64(lateness.getBatchPeriod()))
 		metrics.Read(runnable)
 		applySample(float64(cpuTime-previousCPUTime)/float64(now.Sub(previousTime)), int(runnable[0].Value.Uint64()))
 		previousTime, previousCPUTime = now, cpuTime

@@ -49,17 +49,10 @@ func (l *lane) markReady(class priority) {
 // enqueue queues one of the sends of an unfinished operation. If the link is
 // not up, a later connection sends it.
 func (l *lane) enqueue(send *listNode) {
-	if l.state != linkUp || send.isLinked() {
-		return
+	if l.state == linkUp && !send.isLinked() {
+		l.queues[send.operation.class].pushBack(send)
+		l.markReady(send.operation.class)
 	}
-	op := send.operation
-	if op.request != nil && op.request.AcceptsOutcome && l.attachment.acceptor.sourceEpoch != 0 {
-		// The youngest replay leaves first, since the previous session answers the oldest ones.
-		l.queues[op.class].pushFront(send)
-	} else {
-		l.queues[op.class].pushBack(send)
-	}
-	l.markReady(op.class)
 }
 
 // keepTrailing reports whether a finished write may stay in the queue.

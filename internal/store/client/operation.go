@@ -168,11 +168,6 @@ func (l *operationList) pushBack(n *listNode) {
 	n.previous.next, l.head.previous = n, n
 }
 
-func (l *operationList) pushFront(n *listNode) {
-	n.next, n.previous = l.head.next, &l.head
-	n.next.previous, l.head.next = n, n
-}
-
 // getFront returns nil if the list is empty.
 func (l *operationList) getFront() *listNode {
 	if l.head.next == &l.head {

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/platform/processors"
 	"drainless/internal/platform/rawsocket"
 )
 
@@ -36,7 +35,6 @@ func newKickPoller(queueCount int, onKick func()) (*kickPoller, error) {
 	if err = errors.Join(nonblockErr, err); err != nil {
 		return nil, errors.Join(err, p.file.Close())
 	}
-	onKick = processors.Coalesce(onKick, func() bool { return true })
 	go func() {
 		defer close(p.stopped)
 		events := make([]unix.EpollEvent, queueCount)
