@@ -28,7 +28,6 @@ This came before any code was read, with only the README and `docs/`.
 
 | Finding | Change |
 |---|---|
-| **A wrong answer.** A machine with two connected agents was reported safe to reboot, by an exception for test clusters | [It never is](../bugs/waves/second-agent-leaves-machine-safe.md) |
 | **A way to lose data.** `vm attach` gave a stand-in any disk, which its next start overwrote. Only `vm create --attach` asked | It needs `--overwrite`. The API has no such guard |
 | `vm delete` of a UEFI VM deleted its variables' disk, and every snapshot of the VM then showed as `damaged` although its other disks could be read | The snapshots lose only that disk |
 | A wave without a hook printed each empty host as "blocked: it is patched" | That state is not listed |
@@ -40,7 +39,7 @@ This came before any code was read, with only the README and `docs/`.
 
 ### Does a daemon behave differently under a test or the benchmark?
 
-The exception above was the only branch for tests that was found in a production program. No daemon reads a variable of the benchmark, `test/layout` keeps `internal/testing` out of their imports,
+No branch for tests was found in a production program. The nearest is the rule for [several agents on one machine](#left). No daemon reads a variable of the benchmark, `test/layout` keeps `internal/testing` out of their imports,
 and without the tag `testhooks` every mutation is a constant. These differences remain:
 
 | Difference | Effect on a figure |
@@ -56,6 +55,7 @@ and without the tag `testhooks` every mutation is a constant. These differences 
 
 | Finding | Reason |
 |---|---|
+| **One of several agents on a machine is reported safe while the others run VMs** | [The fix was reverted](../bugs/waves/second-agent-leaves-machine-safe.md), because hosts may be processes of one machine. It is a documented limit. |
 | The attribution of an error to neither host stands three times, and a loop that closes descriptors twice | One statement each. |
 | QEMU's and libvirt's drivers each have a process that holds the disks' sockets | They end on different events: one at the death of its agent, and the other at the next message of QEMU. |
 | SplitMix64's finalizer is in the engine's digests, the backups' checksums and the checker's stamps | Three formats that must not change together. |

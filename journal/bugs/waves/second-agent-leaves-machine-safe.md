@@ -2,13 +2,12 @@
 
 **Found by** the design review (a model), from a comment that excused the rule for test clusters. With two connected agents of one machine id,
 a drain reported one of them safe to reboot while the other ran a VM, and counted none of that machine's store nodes or controllers.
-A settings template with one `machine-id` for a whole fleet would thus have turned off the quorum check without a message.
+A settings template with one `machine-id` for a whole fleet thus turns off the quorum check without a message.
 
-**Cause.** Local clusters once ran all nodes under one id, so the controller ignored an id that several agents shared. They have since got an id per node, but the exception stayed.
+**Cause.** Hosts may be processes of one machine, so the controller ignores an id that several connected agents share.
 
-**Fix.** A host is not safe while another agent is connected from its machine, and its drain says that it needs an operator.
+**A fix that was reverted.** Commit 7fac3469 made a host unsafe while another agent was connected from its machine, and the repository's tests passed with it.
+But agents that are started by hand on one machine, without `--machine-id`, then never finish a drain, as they did in every release. Earlier regression scripts do that, and failed.
+Blocking only an id that was set explicitly needs a new field in a node's origin, and was not built.
 
-**Cost.** Agents that are started by hand on one machine each need their own `--machine-id` to finish a drain. The test of the installation page was the only such case in the repository.
-It passed once with an id per machine, in twice the time, and now gives each node its own.
-
-**Test.** `TestMachineWithASecondAgentIsNotSafe` in `internal/controller/core/machine`.
+**State.** It is a [documented limit](../../../docs/guarantees.md#limits). That commit has a test which shows it.

@@ -56,7 +56,7 @@ type Facts struct {
 	Permit   State
 	// AwaitsOtherPermit is set if the host has appeared during the patch of another, which may be the same machine.
 	AwaitsOtherPermit bool
-	// HasOtherHost is set if the host's machine may run another agent.
+	// HasOtherHost is set if the host has no running agent, and its machine may run another.
 	HasOtherHost bool
 
 	// HasNodes is set if the machine has a store node or a controller.

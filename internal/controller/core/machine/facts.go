@@ -96,7 +96,7 @@ type downPredicate func(role pki.Role, name string) bool
 func (h *Host) addMachineFacts(facts *Facts, isDown downPredicate) {
 	r, nodes := h.registry, h.listNodes()
 	facts.IsInWave, facts.Wave, facts.Permit = h.WaveId != 0, h.workload.GetWaveFacts(), h.GetPermit()
-	facts.AwaitsOtherPermit, facts.HasOtherHost = h.node.awaitsPermits(), h.findOtherAgent() != nil
+	facts.AwaitsOtherPermit, facts.HasOtherHost = h.node.awaitsPermits(), h.findReplacement() != nil
 	if facts.HasNodes = len(nodes) > 0; !facts.HasNodes {
 		return
 	}
@@ -107,18 +107,22 @@ func (h *Host) addMachineFacts(facts *Facts, isDown downPredicate) {
 	facts.Controllers, _ = r.countControllers(listNames(nodes, pki.RoleController), isDown)
 }
 
-// findOtherAgent returns a host whose VMs a reboot of the machine of h may end, or nil.
-func (h *Host) findOtherAgent() *Host {
+// findReplacement returns the host that may run on the machine of an h that is agentless or confirmed down, or nil.
+func (h *Host) findReplacement() *Host {
 	if h.IsAgentless() {
 		return h.node.findOtherHost(func(other *Host) bool { return !other.IsRemoved })
 	}
-	if !h.isConnected && !h.IsConfirmedDown {
+	if !h.IsConfirmedDown {
 		return nil
 	}
-	if agent := h.node.findOtherHost((*Host).IsConnected); agent != nil || h.isConnected {
+	agent := h.node.findOtherHost((*Host).IsConnected)
+	switch {
+	case agent == nil:
+		return h.node.findOtherHost(func(other *Host) bool { return !other.IsConfirmedDown })
+	case agent.standsForMachine():
 		return agent
 	}
-	return h.node.findOtherHost(func(other *Host) bool { return !other.IsConfirmedDown })
+	return nil
 }
 
 // listNodes returns the store nodes and the voting controllers that a reboot of the host stops.
@@ -217,12 +221,9 @@ func (h *Host) DescribeBlocker(blocker Blocker) string {
 		return h.describeWait()
 	case HasOtherHost:
 		if h.IsAgentless() {
-			return fmt.Sprintf("its machine now also runs host %s; a wave over %[1]s covers both", h.findOtherAgent().Name)
+			return fmt.Sprintf("its machine now also runs host %s; a wave over %[1]s covers both", h.findReplacement().Name)
 		}
-		if h.isConnected {
-			return fmt.Sprintf("its machine also runs host %s; run one agent on each machine, and give each machine its own --machine-id", h.findOtherAgent().Name)
-		}
-		return fmt.Sprintf("its machine now runs host %s; `host uncordon %s` and `host remove %[2]s` retire this name", h.findOtherAgent().Name, h.Name)
+		return fmt.Sprintf("its machine now runs host %s; `host uncordon %s` and `host remove %[2]s` retire this name", h.findReplacement().Name, h.Name)
 	case HoldsSegmentQuorum, HoldsControllerQuorum, StoreRequired, ControllerRequired:
 		return "its machine also runs " + h.describeQuorum(blocker)
 	case ReturningToService:

@@ -126,7 +126,7 @@ func (h *Host) HasLabels(labels map[string]string) bool {
 }
 
 // standsForMachine is false if another agent runs on the host's machine. The host is then a former name,
-// or one of two agents, and HasOtherHost keeps it from being safe.
+// or one of several hosts that are processes of one machine, whose id says nothing about what stops with it.
 func (h *Host) standsForMachine() bool {
 	return h.IsAgentless() || h.node.findOtherHost((*Host).IsConnected) == nil
 }

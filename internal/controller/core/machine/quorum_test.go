@@ -45,17 +45,6 @@ func TestCordonedMachineOfAQuorumIsSafeOnlyOnceItIsReleased(t *testing.T) {
 	require.Equal(t, []string{"host-3"}, c.ListSafeHosts())
 }
 
-func TestMachineWithASecondAgentIsNotSafe(t *testing.T) {
-	c := coretest.NewSharedCluster(t, 1, 4, 3)
-	c.AddHostOnMachine(c.World.AddHost("second", 32*coretest.VMMemoryBytes, 8), c.Hosts[0].Origin)
-	c.CreateVM("vm", "second")
-	drainID := c.DrainHosts(1, "host-0")
-	c.Sleep(time.Second)
-	require.Empty(t, c.ListSafeHosts())
-	require.True(t, c.GetDrain(drainID).NeedsOperator)
-	require.Contains(t, c.GetHost("host-0").UnsafeReason, "also runs host second")
-}
-
 func TestDisconnectedHostOfAWaveIsNotSafe(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 2, 3)
 	c.StartWave(coretest.NewHookPolicy(1), "host-0")
