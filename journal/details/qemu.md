@@ -157,7 +157,7 @@ QEMU before 9.2 reconnects once a second, so its disks stall for up to a second 
 ### Large guests
 
 A guest of at least 256 MiB has huge pages where the host can provide them. From QEMU 9.2 on, and between upgraded hosts, its memory bypasses the
-destination's QEMU. The source's QEMU names the dirty pages through up to 8 multifd channels, and the agents copy them between their own mappings, over
+destination's QEMU. The source's QEMU names the dirty pages through up to 16 multifd channels, and the agents copy them between their own mappings, over
 all connections of the attempt. Zero pages are not sent. The destination allocates during the first round.
 QEMU may name the last few megabytes of a round only once the destination has loaded the others, and stops the guest at 256 KiB per millisecond of `downtime-limit`.
 
