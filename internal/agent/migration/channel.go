@@ -40,10 +40,12 @@ func GetChannelCount(memoryBytes uint64) int {
 	return int(min(memoryBytes/memoryBytesPerChannel, maxChannelCount))
 }
 
-// getMaxWriterCount leaves half of the CPUs to the guests, and a quarter of the agent's Go processors to their disks.
-// A CPU quota or GOMAXPROCS makes the latter the lower bound.
+// getCopyCPUCount leaves half of the CPUs to the guests and their disks.
+func getCopyCPUCount() int { return max(bulkSlotCount, runtime.NumCPU()/2) }
+
+// getMaxWriterCount also leaves the disks a quarter of the agent's Go processors, which a CPU quota or GOMAXPROCS can make few.
 func getMaxWriterCount() int {
-	return max(bulkSlotCount, min(runtime.NumCPU()/2, processors.GetMaxCount()*3/4))
+	return max(bulkSlotCount, min(getCopyCPUCount(), processors.GetMaxCount()*3/4))
 }
 
 // joinRequest is the payload of frameJoin, in little-endian order.
