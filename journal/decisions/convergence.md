@@ -92,4 +92,4 @@ and then up to 20 rounds between 2 and 15 MiB. A round under 4 MiB takes one con
 
 Once twice the memory and 512 MiB are sent, the first round that does not shrink the set to 0.6 now pauses if it fits the budget, and throttles otherwise. A model of such an oscillation went from 2.56 to under 2.2 times.
 Small guests keep waiting for the end of a burst, which costs little.
-On 32 idle vCPUs, two runs with this rule sent at most 2.1 and 2.2 times. Their logs show that tail: the largest attempts had 6 to 24 rounds of 4 to 30 MiB, and the rule throttled each at about twice the memory.
+On 32 idle vCPUs, five runs with this rule sent at most 2.0 to 2.2 times. The logs of two show that tail: the largest attempts had 6 to 24 rounds of 4 to 30 MiB, and the rule throttled each at about twice the memory.

@@ -54,18 +54,55 @@ The shipped ones together are commit 68e7828: 9.0 to 10.7 GiB/s at 1.15 + 1.19, 
 | Windows that do not shrink at the end of a round | 9.7 to 10.0 | No difference at this size. Shrinking is kept for QEMU's batches of a few MiB, and was not measured there by itself. |
 | Socket calls of 128 KiB; reads of 64 KiB; 4 MiB unsent | 8.9 to 9.9; 10.2 to 10.5; 9.5 to 10.1 | Noise. |
 | 24 channels on 16 or 24 CPUs | 10.4 to 10.9 | At most 5%, for half as many descriptors again. Not shipped. |
-| Chunks of 1 MiB | 10.8 to 11.2, at 1.06 + 1.13 | Shipped while the pacer's window is at least 16 MiB. That form has not run on an idle machine. |
+| Chunks of 1 MiB | 10.8 to 11.2, at 1.06 + 1.13 | Shipped while the pacer's window is at least 16 MiB. |
 | 12 writers instead of 16, in `full-host` | 6.5 s | So the writers' count is not its limit. |
 
 A read into guest memory can block for as long as the source is silent. It therefore holds only a reference to the mapping, no lock that the copy's destruction needs,
 and the last chunk is refused while such a read is open.
 
-## What is left
+## What is left of the first round
 
-- About 24 of the 32 vCPUs are busy, and the cost per GiB rises with their number, as it would on sibling threads. AES-GCM is a third of it; Go has no VAES code, which OpenSSL shows to be 2.7 times faster.
-- `full-host` needs 4.0 s at 10 GiB/s and takes 6.3 or more, at 2.65 CPU-seconds per GiB. On 24 Intel vCPUs, half of its memory moved in 2.6 to 2.7 s, and the link was idle for under 100 ms between two batches of four VMs.
-  So the gaps are not the cause there. The benchmark gives the source 16 Go processors for 16 writers, and 64 channels take turns on them: profile that on an idle machine next.
-- The first run on cold memory had one pause of 35 ms, which is unexplained.
+With chunks of 1 MiB it reaches 10.4 to 10.6 GiB/s while the hypervisor withholds no CPU time, and 9.2 to 10.2 on two machines where it withheld 3 to 10%. **The worst run misses 10.**
+A profile of both agents on 32 vCPUs, where they take 2.3 CPU-seconds per GiB:
+
+| Part | Share |
+|---|---|
+| AES-GCM | 30% |
+| Copies inside Go, most of them in `crypto/tls` | 18% |
+| Copies into and out of the sockets | 17% |
+| Clearing huge pages | 6% |
+| Spin locks' releases, which stand for wake-ups | 5% |
+
+| Attempt, alternating with 16 channels at 10.4 to 10.6 | GiB/s | CPU-seconds per GiB |
+|---|---|---|
+| 24 channels | 9.9 to 10.2 | 1.16 + 1.26 |
+| 32 channels | 9.8 to 10.1 | 1.16 + 1.27 |
+| Afterwards, 24 writers on 24 or 32 channels | 9.9 to 10.8 | 1.15 + 1.21 |
+
+About 24 vCPUs are busy in every variant, so the rate is within 10% of the prototype's 11.3. More needs less CPU time per byte, and so a record layer of our own or kernel TLS.
+Go has no VAES code, which OpenSSL shows to be 2.7 times faster. Two real hosts would have twice the CPUs.
+
+## A full host
+
+`full-host` needs 4.0 s at 10 GiB/s, and took either about 4.5 s or over 6. A timeline of a run of 6.0 s had its last pause at 4.8. The pacer ends concurrent copies together, so their four pauses counted as
+a storm, and the source [deferred its teardowns](work-order.md) for over a second. Only the pauses of a barrier do that now.
+
+Its I/O stall p99 is 19 to 32 ms, against 7 to 14 in e5a5bb6, which took 31 s on two CPUs. The benchmark gives the source 16 Go processors, and 16 writers took them all. One run per value, on 32 vCPUs:
+
+| Writers; channels per guest | Last pause, or safe to reboot in brackets, s | Stall p50; p99, ms | Request p99, ms |
+|---|---|---|---|
+| 16; 16 | 4.5 | 16, 13, 16; 24, 23, 26 | 16, 13, 14 |
+| The same, with a yield every 0.5 ms | | 14; 22 | 14 |
+| **12; 16, shipped** | 4.8 | 10; 21 | 10 |
+| 12; 12 | | 14, 14; 32, 22 | 11, 10 |
+| The same, on a machine whose vCPUs waited for 3 to 10% | (5.6, 5.4, 6.4) | 12, 13, 17; 19, 26, 26 | 14, 13, 16 |
+| 8; 8 | | 8; 32 | 7 |
+
+The writers now leave a quarter of `GOMAXPROCS` free, which changes nothing for an agent that has all CPUs. **No variant lowered the p99, which is the longest of 15 stalls.**
+The slow requests are spread over all hosts and stages: up to 20 ms pass before the guest submits, and up to 21 before a store node sees the write. Go's stops for garbage collection took up to 10 ms.
+That suggests waits for a CPU on a machine that carries both ends of the copy, and is not proven. In two of three runs, most guests of the source also waited for about 28 ms when the drain opens its first attempts.
+
+The first run on cold memory had one pause of 35 ms, which is unexplained.
 
 ## Convergence
 

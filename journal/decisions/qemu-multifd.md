@@ -81,6 +81,14 @@ There were two limits, and each hid the other:
   the whole round on about four channels, with one `MADV_COLLAPSE` per huge page. A trace showed one batch from 23 MiB to the end of memory. Each batch now takes a snapshot of the marks,
   and grows until its rate matches QEMU's. On 8 cores that alone took the first round from 1.3 to 2.1 GiB/s.
 
+The shipped code, in three runs of four attempts, each followed by plain QEMU with TLS and 16 channels into new memory:
+
+| Run | CPU time that the hypervisor withheld | GiB/s, whole attempt | Plain QEMU | Pause, ms |
+|---|---|---|---|---|
+| 1 | 1% | 5.56 to 5.85 | 2.66 | 11 to 13 |
+| 2 | 2% | 5.27 to 5.97 | 2.61 | 13 to 17 |
+| 3 | 11% | **4.35 to 5.08** | 2.77 | 11 to 19 |
+
 ## What is left
 
 An attempt costs 3.3 CPU-seconds per GiB: 0.47 in QEMU, 1.63 in the source's agent and 1.25 in the destination's, against the roofline's 1.95. The stand-in's copy takes 2.3 on this machine, and both keep about 23 of

@@ -14,7 +14,7 @@ The source sends all memory, then the pages dirtied meanwhile, round after round
 | Huge pages | The destination allocates such a guest's memory 32 MiB at a time, just ahead of its data, with `MADV_COLLAPSE`. That needs no setting of the host. Dirty pages are still tracked at 4 KiB. |
 | Zero pages | They are sent as ranges, and 2 MiB of them are not allocated. |
 | Timeouts | An attempt fails after 15 s in which a connection accepts or answers nothing, however long its round is. |
-| Pacer | All pre-copies of a host share one window of bytes in flight: what they have recently delivered in two round trips plus 3 to 9 ms, and at least 512 KiB. So they take the link's idle time and build no queue ahead of disk requests. The window doubles while a full chunk is acknowledged within 1 ms. They write on at most half of the CPUs, in chunks of 256 KiB, or 1 MiB once the window has 16 MiB. While the link is full and over 64 KiB wait in the sockets to the store, they send only one chunk per 15 ms. |
+| Pacer | All pre-copies of a host share one window of bytes in flight: what they have recently delivered in two round trips plus 3 to 9 ms, and at least 512 KiB. So they take the link's idle time and build no queue ahead of disk requests. The window doubles while a full chunk is acknowledged within 1 ms. They write on at most half of the CPUs and three quarters of `GOMAXPROCS`, in chunks of 256 KiB, or 1 MiB once the window has 16 MiB. While the link is full and over 64 KiB wait in the sockets to the store, they send only one chunk per 15 ms. |
 | Order | Later rounds go first, and then the first round with the most memory left. Every attempt sends at least 256 KiB in 100 ms while the link moves. |
 
 | Dirty memory after a round | Action |
@@ -40,7 +40,7 @@ A pause is a chain of wake-ups, so on a busy host its length is mostly waiting f
 - A host starts its synchronized attempts 350 ms apart. Their destination touches 6 KiB of heap per pending request, for 128 to 2,048 requests. From the announcement until 400 ms after the barrier, both agents' heaps may grow by 192 MiB without a collection.
 - A replay of over 128 requests waits for the host's pauses, for at most 120 ms, and among four or more pauses so does every first request. The start of its disk does not.
 - After four or more pauses at once, a host sends the explicit fences of all its new disks together, at a random time 200 to 800 ms later. A request carries its own fence, so only the report that the disk is held waits.
-- Reports to the controller and the teardown of old copies wait for the host's pauses, for at most 300 ms. After four or more pauses at once, teardowns leave the replays 1 s, and then begin 100 ms apart, within 3 s.
+- Reports to the controller and the teardown of old copies wait for the host's pauses, for at most 300 ms. After four or more pauses at a barrier, teardowns leave the replays 1 s, and then begin 100 ms apart, within 3 s.
 - Channels and a stand-in guest's first round also wait for the host's pauses, and a stream has at most 256 KiB unsent, so that no queue stands ahead of them on the link.
 - A pause that lasts over 10 ms probes its connection, so that TCP repairs a lost segment without its 200 ms timeout. A Commit that is unanswered after 25 ms, or three round trips, is repeated on a second connection, which the source opens during the pre-copy. While a host has four or more pauses open, the two wait for 60 and 70 ms.
 
