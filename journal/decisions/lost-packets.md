@@ -48,3 +48,6 @@ Those links now use Reno ([pacer.md](pacer.md)), so the cases were repeated, wit
 | One store node down and 1% loss | 8 idle | 0 of 40,226 requests over 200 ms; the longest took 78 |
 | Commit lost twice | 8 idle | Pause p99 27 ms |
 | 1% loss on every link, 1,767 and 1,850 paced handoffs | 24 at a load average of 100 | Pause p99 12 and 12 ms, p99.9 87 and 82, longest 88 and 83. Over 200 ms: 0.7% and 6.5% of the requests |
+
+Side by side on 4 idle cores each, 32 VMs moved for 45 s at 1% loss on every link. With BBR 151 of 80,532 requests took over 200 ms, and with Reno 257 of 79,319; the longest took 326 and 508. That is one pair,
+on vCPUs of unequal speed. So some requests still pass 200 ms under waves and loss together, with either algorithm, and their cause was not traced.

@@ -126,6 +126,9 @@ All three changes then alternated with their parent on 32 cores, in two rounds p
 | Pause p99 | 3.6, 4.5, 3.6 | 3.2, 3.4, 2.8 |
 | Carried requests' p50; p99 | 194, 189, 185; 338, 386, 368 | 145, 143, 144; 279, 275, 275 |
 
+`storm-full.yaml` with 180 VMs ran twice on 4 cores, beside the same build without the two heap changes. Its pause p99 was 46 and 46 against 53 and 67, and its stall p99 391 and 444 against 511 and 995.
+Two earlier pairs had the opposite result for the pause, 72 and 86 against 67 and 70, but their builds also differed in other commits. All eight runs were valid. It was not run at full size.
+
 **Cost.** A destination holds up to 12 MiB per VM from Prepare until the announcement, and a storm's agents keep up to 192 MiB of garbage for a second.
 
 ### Where the mixed wave's time goes
