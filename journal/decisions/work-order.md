@@ -19,7 +19,7 @@ These are from a prototype on that quarter. Times are in ms, with one value per 
 | Announcing only 80 to 160 ms early | Full queues, pause p99 | 31, 64 | 739 |
 | Both, announcing 300 to 600 ms early, small echoes and rarer watermarks | Mixed load, spread | 325, 322, 868 | 26, 33, 48 |
 
-The product has the first two and the long announcement, each bounded. Teardown is deferred only after four pauses at once, so a paced wave does not wait. A replay waits at most 60 ms, since its requests' clients are waiting too. The announcement carries its lead in the byte that e5a5bb6 ignores.
+The product has the first two and the long announcement, each bounded. Teardown is deferred only after four pauses at a barrier, so a paced wave does not wait. A replay waits at most 60 ms, since its requests' clients are waiting too. The announcement carries its lead in the byte that e5a5bb6 ignores.
 
 ## Result
 
