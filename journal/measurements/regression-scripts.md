@@ -13,6 +13,29 @@ They ran at commit 2201530, five at a time on a busy machine. Those that were re
 
 The scripts for a lost uplink, the spanning tree, a recreated bridge, incompatible hosts and YAML merge keys pass. So does `make demo`.
 
+## New tests on release e5a5bb6
+
+The tests of 7c01e372 were copied with their missing helpers into a checkout of e5a5bb6. Each fails there on the assertion of its fault, and passes at 7c01e372.
+They ran on 3 cores, the CPU and MTU tests with real QEMU under TCG. Each result is one run; the CPU test failed twice.
+
+| Fault | Test | Failure on e5a5bb6 |
+|---|---|---|
+| A drain moves a guest to a network with a smaller MTU | `TestNetworkWithASmallerMTUGetsNoGuestOfADrain` | The VM is on `host-1`, expected `host-0` |
+| A VM counts as running while its agent is dead | `TestOutageOfAnAgentIsReported` | `drainless_vms{state="running"}` is still 1 after 2 minutes, expected 0 |
+| The latency histogram omits an agent's outage | Its second part alone, with the agent dead for 2 s | No request over 500 ms is counted. All 989 writes are within 25 ms. |
+| The same, for a frozen agent | Its third part alone | No request over 500 ms is counted after a stop of 2 s. All 1,018 writes are within 50 ms. |
+| A guest moves to a CPU with fewer physical address bits | `TestPassthroughCPUKeepsItsFamilyAndAddressBits` | The migration completes, so its reason lacks "has 39 physical address bits" |
+| A guest moves to another CPU family | The same, without its first refusal | The migration completes, so its reason lacks "CPU family is 23" |
+| Interrupted recoveries fill the store nodes | `TestInterruptedRecoveriesDoNotFillTheNodes` | 101% of the capacity is used, expected under 80%. In the original reproduction, a read is pending after 3 interruptions, at 99%. |
+
+Only the agent's test needed changes: the release's `WaitUntil`, a sleep of 1 s in place of `WaitForRequests`, and a first check that the VM counts as running.
+The comparison of TSC frequencies was not run on the release. [Wave delays](../decisions/wave-delays.md) has the run for a wave's unreported stalls.
+
+```sh
+go test -tags qemu -run 'TestNetworkWithASmallerMTU|TestPassthroughCPU' ./test/qemu
+go test -tags testhooks -run 'TestOutageOfAnAgent|TestInterruptedRecoveriesDoNot' ./test/waves ./internal/store/storetest
+```
+
 ## The audits
 
 The seeded nemesis with its own checker passed seeds 7301 and 7303 to 7305, and 7311 and 7312 as rolling upgrades from e5a5bb6. Seed 7302 restores a backup.

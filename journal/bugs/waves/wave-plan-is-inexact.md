@@ -18,4 +18,4 @@ The third was commit e3abb78, and is undone. A tester (a model) showed that one 
 
 **Open.** Those failures, and the 8 of 2,820 possible small waves that the plan rejects. An exact answer includes bin packing.
 
-**Tests.** `TestWaveOverHostsWithDifferentNetworksFinishesIfItsPlanPasses` and `TestPlanAcceptsEveryPossibleWave` are expected to fail.
+**Tests.** Since [placement by compatibility](../../decisions/placement-by-compatibility.md), `TestWaveOverHostsWithDifferentNetworksFinishesIfItsPlanPasses` must pass. `TestPlanAcceptsNearlyEveryPossibleWave` bounds the rejected waves at 2%.
