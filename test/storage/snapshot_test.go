@@ -216,7 +216,20 @@ func TestDeletingIncompleteCloneReleasesItsSnapshot(t *testing.T) {
 	c.RunCommand("snapshot", "delete", "base")
 }
 
-// The data is 20 MiB before the guest writes, which no delay of the compaction makes a full node, and 36 MiB afterwards.
+// retryWhileFull is for a command after an import. The import's unsettled writes count three times, so a
+// small node may refuse some for a moment. It then reports itself as full, up to 1 s later and for 5 s.
+func (c *testCluster) retryWhileFull(arguments ...string) {
+	c.T.Helper()
+	c.WaitUntil("no store node is full", func() bool {
+		output, err := c.TryCommand(arguments...)
+		if err != nil {
+			require.Regexp(c.T, "is full|would fill", output)
+		}
+		return err == nil
+	})
+}
+
+// The data is 20 MiB before the guest writes, and 36 MiB afterwards.
 func TestDeletingSnapshotsUnblocksFullStore(t *testing.T) {
 	c := startCluster(t, clusterOptions{capacitiesMiB: []int{40, 40, 40}})
 	basePath, nextPath := filepath.Join(t.TempDir(), "base"), filepath.Join(t.TempDir(), "next")
@@ -224,9 +237,11 @@ func TestDeletingSnapshotsUnblocksFullStore(t *testing.T) {
 	c.createVM("stopped", "--disk-size=1MiB", "--read-ratio=1")
 	c.RunCommand("vm", "stop", "stopped")
 	expected := c.importDisk("data", 16)
-	c.RunCommand("snapshot", "create", "first", "--disk=data")
-	second := append(c.importDisk("data", 4, "--overwrite"), make([]byte, 12<<20)...)
-	c.RunCommand("snapshot", "create", "second", "--disk=data")
+	c.retryWhileFull("snapshot", "create", "first", "--disk=data")
+	secondPath, second := c.CreateImage(4)
+	second = append(second, make([]byte, 12<<20)...)
+	c.retryWhileFull("disk", "import", "data", secondPath, "--overwrite")
+	c.retryWhileFull("snapshot", "create", "second", "--disk=data")
 	c.createVM("vm", "--attach=data", "--read-ratio=0", "--iops=0")
 	c.WaitUntil("the store is full", func() bool {
 		isFilled := func(node *cluster.Node) bool { s := c.GetStore(node); return 100*s.UsedBytes > 80*s.CapacityBytes }
