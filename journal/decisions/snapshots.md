@@ -45,10 +45,9 @@ On 8 reserved cores of a busy machine, with three store nodes on tmpfs and TLS, 
 Between two snapshots, about 0.6% of the blocks were overwritten at random. Ceph had three BlueStore OSDs, an image of 512 MiB and `rbd bench` with 128 requests of 4 KiB, without TLS or tuning.
 
 - Reads kept only 71% to 81% while each one searched up to 33 layers. `layerhints.go` caches the highest layer of each block, in at most 72 MiB per node. A working set above 256 GiB per node partly searches again.
-- Requests waited for up to 62 ms after a snapshot. The measurement of its space, which the cut triggers, retook the engine's mutex ahead of them. It now does less per empty chunk, and pauses for waiters. The cause of the remaining outlier is not established.
-- The clone has not been profiled. It reads two replicas and writes three, and here all of that shares the 8 cores.
+- Requests waited for up to 62 ms after a snapshot. The measurement of its space, which the cut triggers, retook the engine's mutex ahead of them. It now does less per empty chunk, and pauses for waiters. The next section has the remaining outlier.
 
-Under `scenarios/crashes.yaml`, 83 snapshots were taken during 110 faults. None failed, and each passed the history check and read the same twice. All 20 clones of PostgreSQL passed.
+Under `scenarios/crashes.yaml`, 83 snapshots were taken during 110 faults. None failed, and each passed the history check and read the same twice. All 20 clones of PostgreSQL passed. Both were repeated after [the later fixes](../bugs/controller/disk-operations-raced-with-restores.md), with 86 snapshots and the same result.
 
 ## On 32 idle cores
 
@@ -88,7 +87,13 @@ More needs several connections per node for one attachment, which the store's cl
 
 | Attempt | Result |
 |---|---|
-| Read the source over separate connections, so that a node's reader does not also serve the reads | 0.57 to 0.64 GiB/s. Kept |
+| Read the source over separate connections, so that a node's reader does not also serve the reads | From 0.57 to 0.64 GiB/s. Kept |
+| Compute each block's checksum once in the copy's goroutines, through a field of the request, instead of in each of the three writers | 0.59, 0.60, 0.54 against 0.62, 0.61, 0.62. Not kept. The nodes' readers are just as slow, and it does nothing for them |
+| Eight store nodes, so that each connection carries at most half of the data | 0.73, 0.74, 0.46, and with the checksums 0.50, 0.48, 0.91 |
+
+The hypervisor withheld 4 to 24 CPU-seconds from each run of the last two rows, against under 1 before. So the roofline's prediction for eight nodes is neither confirmed nor refuted.
+
+A limit of 1,000 IOPS gave 1,010, 1,009 and 1,008 through four migrations and a replacement of the agent, on 8 reserved cores.
 
 ## Not built
 
