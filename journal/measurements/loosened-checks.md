@@ -10,6 +10,7 @@
 | `TestUnresolvableMigrationIsExplainedAndResolved` failed once at a load of 250. | Its fault came over 500 ms late, and the repeated Commit overtook the one that the phase hook held. | The hook also holds the repetitions. The test is unchanged. |
 | `TestStopAfterARestoreWaitsForTheHostsThatHaveNotReported` repeats its stop, with 5 s instead of 2 s. | A busy machine ends the command before the leader has its request. | `TestFirstStopAfterARestoreStaysRequestedPastItsTimeout` sends one stop of 2 s on a virtual clock, and bounds the time of its answer. |
 | `TestFailedStartSupersedesOnlyTheHostsThatItPresumedDown` raises the grant number in its backup. | With a true backup the start waits for the unrecorded holder, so it cannot fail. | `TestStartAfterARestoreSupersedesNoHostThatTheRecordsLack` runs that history on unedited backups. |
+| `TestDeletingSnapshotsUnblocksFullStore` repeats a command of its setup that is refused for space. | An import's unsettled writes count three times, so 16 MiB can make a node of 37 MiB report itself as full for 5 s. | Any other error still fails the test, and its assertions are unchanged. The refusal is [documented](../../docs/disks.md#limits-of-snapshots), and no test bounds it. |
 
 The stalls of single benchmark runs that [qemu-downtime.md](qemu-downtime.md), [fleet-scale.md](fleet-scale.md) and [priority-inversion.md](../decisions/priority-inversion.md) record have no trace, and are still unexplained.
 
