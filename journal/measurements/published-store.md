@@ -102,6 +102,21 @@ TMPDIR=/dev/shm go test ./internal/store/server -run '^$' -bench Rebuild -bencht
 go test ./internal/store/link -run '^$' -bench IdleLinks -benchtime 1x
 ```
 
+### Repeated three times
+
+With the store's code of commit bd53e0c, on 8 reserved AMD EPYC vCPUs of a busy machine, with all three nodes and the load on those. No history had a violation.
+
+| | Target | Runs | 8 TiB, once |
+|---|---|---|---|
+| Peak memory of a node with 4 TiB | 0.7 GiB per TiB | At most 2.3 GiB | 3.7 GiB |
+| From SIGKILL until a write that needs it | 1 s more per TiB | 4.7, 4.5, 4.9 s | 6.9 s |
+| The neighbor's p99.9 in the first 45 s of a deletion of 4 TiB | 20 ms | 10.3, 7.7, 5.5 ms | 6.9 ms |
+| A new node's fill, and the neighbor's p99.9 | 256 MiB/s, 20 ms | 314, 326, 327 MiB/s; 10.9, 8.5, 7.6 ms | |
+| A wiped node's rebuild, and the same | The same | 328, 328, 327 MiB/s; 11.6, 15.9, 10.3 ms | |
+| Both ends of 5,000 idle links | 0.1 cores | 0.055, 0.057, 0.054 | |
+
+A further TiB adds 0.5 to 0.6 s to a restart. With its fixed part, a restart at 4 TiB takes 1.2 s per TiB.
+
 ## Sparse disks
 
 `sparse SIZE` migrates one VM with 2,000 IOPS 40 times.
