@@ -96,7 +96,7 @@ The changes were not timed one by one. Each figure is that change's own part of 
 | | Change | Before | After |
 |---|---|---|---|
 | 1 | Gateways pack steady reports into three words | 5 GB of messages to decode; 3.8 s of the lock for Hellos | 2.1 s |
-| 2 | An unshared group keeps its last token | Signing for store nodes: 9.0 s of 40 | About 4 s, in a window with fewer moves |
+| 2 | An unshared group keeps its last token | Signing for store nodes: 9.0 s of 40 | About 4 s of another 40 |
 | 3 | A heartbeat leaves the order of the stores alone | 14% of the lock in a steady wave | Not in the profile's top entries |
 | 4 | No patched host is moved to another gateway | After a failover the leader moved 100 hosts a second for over a minute, and a wave releases nothing while a patched one is away | Not measured by itself |
 | 5 | A copyset gets a target for each 256 GiB | The last 434 segments took 100 s | With 1 to 4, 66 minutes become 49. It has no test of its own. |
