@@ -65,3 +65,5 @@ The late starts of run 6 were spread over many hosts, and most had sent nothing 
 
 Sources and destinations were 76% and 86% idle until then: they waited for the store, whose injected latency is up to 35 s, to answer the first echo. The last four hosts repeated a rolled-back attempt, and waited for that echo again.
 The roofline of a pause is two round trips of 2 ms and 15 x 0.3 ms of CPU time on 2 cores, about 6 ms, against a median of 14.
+
+The next question is whether the starts stay together, and the holds short, once the store's machines are selected too.
