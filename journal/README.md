@@ -101,6 +101,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A rolled-back majority elects a leader if the nodes are late](bugs/controller/late-nodes-hide-controller-rollback.md)
 - [A second request overwrote a pending stop](bugs/controller/later-request-overwrites-stop.md)
 - [A leader whose API port was unreachable kept its term](bugs/controller/leader-with-unreachable-api-keeps-term.md)
+- [A rate limit outlasts a restore of the controllers](bugs/controller/limit-outlasts-restore.md)
 - [After a restore, one store node's old deletion made a running VM's disk unusable](bugs/controller/minority-deletion-strands-live-disk.md)
 - [A stop mark on a minority killed a later boot](bugs/controller/minority-stop-mark-kills-running-vm.md)
 - [A controller that moved with its data never rejoined after 1,000 writes](bugs/controller/moved-controller-never-rejoins.md)
@@ -176,6 +177,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An import that fits is refused](bugs/images/import-that-fits-is-refused.md)
 - [Two kinds of intact qcow2 files were refused as truncated](bugs/images/intact-qcow2-is-refused.md)
 - [An interrupted copy erased the mark of an incomplete disk](bugs/images/interrupted-copy-erases-incomplete-mark.md)
+- [A killed export leaves a hidden temporary file](bugs/images/killed-export-leaves-temporary-file.md)
 - [An LZMA file or a VMDK descriptor was imported as a raw disk](bugs/images/lzma-file-is-imported-as-raw.md)
 - [An image that was written through a mapping gave a mixed disk](bugs/images/mapped-image-changes-during-import.md)
 - [An image that ended before its tables was imported as zeros](bugs/images/qcow2-without-l1-table-imports-zeros.md)
@@ -320,6 +322,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`store remove` ignored disks without a record](bugs/store/store-remove-ignores-orphans.md)
 - [Transient read errors made a recovery overwrite intact blocks](bugs/store/transient-read-error-loses-blocks.md)
 - [Two damaged pages discarded an acknowledged commit](bugs/store/two-damaged-pages-lose-write.md)
+- [An unknown snapshot keeps its disk degraded](bugs/store/unknown-snapshot-keeps-disk-degraded.md)
 - [A move onto a node that accepted no connection never ended](bugs/store/unreachable-learner-is-never-abandoned.md)
 - [A replica that nothing could reach counted as healthy](bugs/store/unreachable-replica-is-healthy.md)
 - [An unreadable parity page kept a node from starting](bugs/store/unreadable-parity-page-blocks-start.md)

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
+	"drainless/internal/testing/knownissue"
 )
 
 func TestDiskSettingsReachTheGuestAlsoDuringAMigration(t *testing.T) {
@@ -30,4 +32,25 @@ func TestDiskSettingsReachTheGuestAlsoDuringAMigration(t *testing.T) {
 			require.Equal(t, []uint64{sizeBytes, maxIOPS, maxBytesPerSecond}, []uint64{spec.SizeBytes, spec.MaxIops, spec.MaxBytesPerSecond})
 		}
 	}
+}
+
+func TestRunningVMHasTheRecordedLimitAfterARestore(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	vmID := c.CreateVM("vm", "host-0").Spec.Id
+	getAppliedIOPS := func() uint64 { return c.World.GetHost(c.GetVM("vm").Host).GetAssignment(vmID).Spec.Disks[0].MaxIops }
+	backup := c.TakeMarkedBackup()
+	const maxIOPS uint64 = 100
+	coretest.MustCall(c, (*core.Core).UpdateDisk, &apiv1.UpdateDiskRequest{Name: "vm-0", MaxIops: new(maxIOPS)})
+	require.Equal(t, maxIOPS, getAppliedIOPS())
+	c.RestoreEtcd(backup)
+	c.Sleep(time.Minute)
+	recordedIOPS := c.GetVM("vm").Spec.Disks[0].MaxIops
+	var violation error
+	if appliedIOPS := getAppliedIOPS(); appliedIOPS != recordedIOPS {
+		violation = fmt.Errorf("the host applies max_iops %d, expected the recorded %d", appliedIOPS, recordedIOPS)
+	}
+	c.StartMigration("vm", "host-1")
+	c.WaitUntil("the VM is on host-1", func() bool { return c.GetVM("vm").Host == "host-1" })
+	require.Equal(t, recordedIOPS, getAppliedIOPS())
+	knownissue.ExpectFailure(t, "limit-outlasts-restore", violation)
 }

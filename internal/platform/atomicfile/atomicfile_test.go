@@ -2,12 +2,17 @@ package atomicfile
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/knownissue"
 )
 
 func TestFailedWriteKeepsTheOldContentsAndLeavesNoOtherFile(t *testing.T) {
@@ -27,4 +32,31 @@ func TestFailedWriteKeepsTheOldContentsAndLeavesNoOtherFile(t *testing.T) {
 	info, err := entries[0].Info()
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o600), info.Mode())
+}
+
+// `disk export` writes its image with ReplaceDurably. The writer is a child process that runs this test.
+func TestKilledWriterLeavesNoTemporaryFile(t *testing.T) {
+	const pathVariable = "ATOMICFILE_TEST_OUTPUT_PATH"
+	if path := os.Getenv(pathVariable); path != "" {
+		t.Fatalf("ReplaceDurably returned %v, expected SIGKILL", ReplaceDurably(path, func(file *os.File) error {
+			return errors.Join(WriteBytes([]byte("partial"))(file), syscall.Kill(os.Getpid(), syscall.SIGKILL))
+		}))
+	}
+	executablePath, err := os.Executable()
+	require.NoError(t, err)
+	directory := t.TempDir()
+	path := filepath.Join(directory, "image")
+	writer := exec.CommandContext(t.Context(), executablePath, "-test.run=^"+t.Name()+"$")
+	writer.Env = append(os.Environ(), pathVariable+"="+path)
+	output, err := writer.CombinedOutput()
+	require.EqualError(t, err, "signal: killed", "%s", output)
+	require.NoFileExists(t, path)
+
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	var violation error
+	if len(entries) != 0 {
+		violation = fmt.Errorf("the directory has %s, expected no file", entries[0].Name())
+	}
+	knownissue.ExpectFailure(t, "killed-export-leaves-temporary-file", violation)
 }
