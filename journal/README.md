@@ -545,6 +545,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 
 ## measurements
 
+- [Acceptance runs](measurements/acceptance-runs.md)
 - [The baseline](measurements/baseline.md)
 - [The benchmark across machines](measurements/benchmark-machines.md)
 - [What became of the known issues of release e5a5bb6](measurements/closed-known-issues.md)

@@ -1,0 +1,63 @@
+# Acceptance runs
+
+These are the raw results behind [the published figures](../../docs/performance.md), on an otherwise idle VM with 32 AMD EPYC vCPUs, after `tools/warm_memory.py 100`.
+Every node and stand-in guest was a real process. No run is left out.
+
+A line is the output of `tools/summarize-report.py`: `s` is the measured interval, `pause` is p50/p99/max in ms, `sent` is `max_sent_ratio`, and `cpu` is the hosts' and the store's CPU seconds.
+`n` is completed/attempted handoffs, `req` the requests, `err` the guests' I/O errors, `spread` the spread of the pauses' starts in ms, and `us` the store's CPU time per request in µs.
+"Withheld" is the time that the vCPUs waited for the hypervisor during a whole repeat, beside the CPU time used. From about 5% on, a repeat counts as disturbed.
+
+## c9a7cf3 against release e5a5bb6
+
+The two alternated. `tools/warm_memory.py 90` ran before each `full-host`.
+
+```
+e5a5bb6, repeat 1: 131 s withheld, 2,704 s used (disturbed)
+paced: valid violations=0 s=23.9 pause=1.3/3.7/6.5 stall99=16 over200=0 iops=33466 sent=1.1 cpu=148+181 n=321/321 req=800756 err=0
+brownout: valid violations=0 s=29.9 pause=1.1/1.8/2.2 stall99=150 over200=4 iops=12103 sent=1.1 cpu=78+113 n=126/126 req=362001 err=0
+full-host: valid violations=0 s=33.6 pause=1.2/1.8/1.8 stall99=7 over200=0 iops=5989 sent=1.1 cpu=214+114 n=15/15 req=201021 err=0
+storm-large-disks: INVALID(spread) violations=0 s=18.4 pause=5.5/12.4/19.6 stall99=515 over200=8951 iops=15371 sent=1.4 cpu=156+206 n=1020/1020 req=283229 err=0 spread=243
+
+c9a7cf3, repeat 1: 39 s withheld, 5,018 s used
+paced: valid violations=0 s=19.3 pause=1.0/1.8/2.0 stall99=10 over200=0 iops=33436 sent=1.0 cpu=140+129 n=321/321 req=644746 err=0
+brownout: valid violations=0 s=29.4 pause=1.0/1.5/1.6 stall99=147 over200=4 iops=12103 sent=1.0 cpu=76+70 n=126/126 req=355390 err=0
+full-host: valid violations=0 s=5.0 pause=1.1/1.7/1.7 stall99=24 over200=0 iops=6058 sent=1.0 cpu=100+12 n=15/15 req=30122 err=0
+storm-large-disks: valid violations=0 s=21.1 pause=11.2/22.5/23.9 stall99=37 over200=0 iops=15275 sent=1.3 cpu=155+139 n=1020/1020 req=322794 err=0 spread=17
+store-write control: valid violations=0 s=4.0 stall99=6 over200=0 iops=212777 cpu=26+54 req=851147 err=0 us=63.2
+store-read control: valid violations=0 s=4.0 stall99=5 over200=0 iops=535359 cpu=34+44 req=2141462 err=0 us=20.5
+host-full-queues: valid violations=0 s=78.9 pause=2.0/3.9/5.1 stall99=38 over200=149276 iops=111994 sent=13.7 cpu=601+1010 n=120/120 req=8839101 err=0 spread=1
+storm-large-disks control: valid violations=0 s=10.0 stall99=14 over200=0 iops=15405 cpu=38+56 req=154054 err=0
+
+e5a5bb6, repeat 2: 5 s withheld, 2,558 s used
+paced: valid violations=0 s=20.2 pause=0.9/1.7/1.9 stall99=10 over200=0 iops=33608 sent=1.0 cpu=136+172 n=321/321 req=678433 err=0
+brownout: valid violations=0 s=29.8 pause=1.0/1.6/1.7 stall99=148 over200=4 iops=12103 sent=1.1 cpu=72+103 n=126/126 req=360274 err=0
+full-host: valid violations=0 s=31.6 pause=1.0/2.2/2.2 stall99=10 over200=0 iops=5987 sent=1.1 cpu=191+103 n=15/15 req=189075 err=0
+storm-large-disks: INVALID(spread) violations=0 s=17.1 pause=5.8/14.1/25.3 stall99=483 over200=9705 iops=15370 sent=1.4 cpu=146+194 n=1020/1020 req=262883 err=0 spread=181
+
+c9a7cf3, repeat 2: 20 s withheld, 4,918 s used
+paced: valid violations=0 s=19.0 pause=0.9/1.8/2.5 stall99=13 over200=0 iops=33441 sent=1.0 cpu=140+127 n=321/321 req=634806 err=0
+brownout: valid violations=0 s=29.3 pause=1.0/1.8/1.8 stall99=147 over200=4 iops=12101 sent=1.0 cpu=73+70 n=126/126 req=354112 err=0
+full-host: valid violations=0 s=4.8 pause=1.1/2.2/2.2 stall99=20 over200=0 iops=6067 sent=1.0 cpu=101+12 n=15/15 req=29257 err=0
+storm-large-disks: valid violations=0 s=21.2 pause=11.9/23.6/25.6 stall99=44 over200=0 iops=15258 sent=1.2 cpu=156+137 n=1020/1020 req=323490 err=0 spread=21
+store-write control: valid violations=0 s=4.0 stall99=6 over200=0 iops=228563 cpu=27+55 req=914256 err=0 us=60.2
+store-read control: valid violations=0 s=4.0 stall99=5 over200=0 iops=564177 cpu=35+46 req=2257302 err=0 us=20.5
+host-full-queues: valid violations=0 s=78.9 pause=1.9/4.3/4.4 stall99=51 over200=149249 iops=112443 sent=13.7 cpu=623+1019 n=120/120 req=8868398 err=0 spread=2
+host-full-queues control: valid violations=0 s=10.0 stall99=6 over200=16672 iops=113522 cpu=77+131 req=1135281 err=0
+
+e5a5bb6, repeat 3: 5 s withheld, 2,571 s used
+paced: valid violations=0 s=20.0 pause=1.0/1.7/2.2 stall99=9 over200=0 iops=33573 sent=1.0 cpu=143+178 n=321/321 req=672609 err=0
+brownout: valid violations=0 s=30.0 pause=1.0/1.8/2.0 stall99=147 over200=4 iops=12102 sent=1.1 cpu=74+106 n=126/126 req=362649 err=0
+full-host: valid violations=0 s=31.2 pause=1.0/1.4/1.4 stall99=11 over200=0 iops=5990 sent=1.1 cpu=186+100 n=15/15 req=187127 err=0
+storm-large-disks: INVALID(spread) violations=0 s=17.1 pause=5.3/14.9/19.5 stall99=473 over200=6398 iops=15488 sent=1.4 cpu=148+193 n=1020/1020 req=265681 err=0 spread=233
+
+c9a7cf3, repeat 3: 6 s withheld, 4,583 s used
+paced: valid violations=0 s=18.4 pause=0.9/1.7/2.2 stall99=9 over200=0 iops=33573 sent=1.0 cpu=137+124 n=321/321 req=618143 err=0
+brownout: valid violations=0 s=29.2 pause=1.0/2.4/2.5 stall99=148 over200=4 iops=12100 sent=1.0 cpu=71+69 n=126/126 req=353880 err=0
+full-host: valid violations=0 s=4.7 pause=1.0/1.7/1.7 stall99=23 over200=0 iops=6067 sent=1.0 cpu=100+11 n=15/15 req=28450 err=0
+storm-large-disks: valid violations=0 s=21.2 pause=11.5/22.9/24.4 stall99=37 over200=0 iops=15260 sent=1.2 cpu=153+138 n=1020/1020 req=322984 err=0 spread=20
+store-write control: valid violations=0 s=4.0 stall99=15 over200=0 iops=247432 cpu=27+54 req=989939 err=0 us=55.1
+store-read control: valid violations=0 s=4.0 stall99=4 over200=0 iops=595774 cpu=36+47 req=2383459 err=0 us=19.6
+host-full-queues: valid violations=0 s=78.9 pause=2.0/3.4/3.6 stall99=57 over200=147610 iops=112680 sent=13.8 cpu=637+1027 n=120/120 req=8888270 err=0 spread=1
+```
+
+Two figures are worse than the release's: the I/O stall of `full-host`, and the pause of `storm-large-disks`, where the release's pauses did not start together.
