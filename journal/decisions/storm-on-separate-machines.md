@@ -66,4 +66,27 @@ The late starts of run 6 were spread over many hosts, and most had sent nothing 
 Sources and destinations were 76% and 86% idle until then: they waited for the store, whose injected latency is up to 35 s, to answer the first echo. The last four hosts repeated a rolled-back attempt, and waited for that echo again.
 The roofline of a pause is two round trips of 2 ms and 15 x 0.3 ms of CPU time on 2 cores, about 6 ms, against a median of 14.
 
-The next question is whether the starts stay together, and the holds short, once the store's machines are selected too.
+## With the store's machines selected too
+
+The last question was whether the starts then stay together, and the holds short. These runs are of commit 36649c1, on a new set of machines. The same probe left out 72 of 340 host machines and 6 of 18 store machines before each.
+That commit also prepares a host's attempts 350 ms apart and postpones garbage collection, so the gain of the selection by itself is not known.
+
+| Run | Pause p50, p99, p99.9 (ms) | Rolled back | Spread of 99.5%, and of all starts (ms) | Hold p99 (s) |
+|---|---|---|---|---|
+| 7 | 11, **79**, 113 | 13 | 55, 100.3 | 5.9 |
+| 8 | 11, **54**, 79 | 1 | 28, 83 | 5.9 |
+| 9 | 11, **54**, 69 | 0 | 16, 58 | 5.9 |
+
+The p99 is under 100 ms in all three, and 99.5% began within 100 ms. The benchmark calls run 7 invalid, because its own rule covers every start. The holds are short again, as a starved store machine had predicted.
+
+| Run 9: a host's last VM (s) | Half | 90% | The last |
+|---|---|---|---|
+| Command received | 1.01 | 1.05 | 1.06 |
+| Pause begun | 42.68 | 42.68 | 42.73 |
+| Resumed | 42.70 | 42.74 | 42.77 |
+| Disks held | 48.4 | 48.7 | 49.2 |
+
+Until then the sources computed for 12% of their time and the destinations for 9%, and they waited for their hypervisor for 4% and 5%. The rest was the wait for the store's injected latency.
+
+**A p99 of 50 ms is missed.** The median is within twice its roofline of 6 ms. What stands in the way is the machines: with a p99 of 27 to 32 ms for Load and 21 to 39 for Commit, which take 6 and 4 at the median, a few of them stall in each run, and no probe finds them all in advance.
+Dedicated cores would show the product's own tail.
