@@ -45,3 +45,7 @@ These tests were deleted with the refused releases, but code that they covered r
 |---|---|---|
 | `TestLeaderRefusesWhatAnEarlierSuccessorWouldIgnore` (3f10bf6c), `TestRequestThatAnEarlierControllerWouldIgnoreWaitsForItsUpgrade` (e9d6cf1a) | That a request is refused until its feature is enabled. `features.Gate.CheckEnabled` guards `host remove`, `pki revoke`, snapshots, libvirt VMs, changes of disks, a VM's label and maximum pause, a wave's notices and `--max-throttle`. | With `CheckEnabled` always returning nil, the tests of `controller/core/...`, `controller/leader` and `test/upgrade` passed. The first test has since been written again, and its six cases fail with that change. It lacks `pki revoke`, libvirt VMs, attaching and notices. |
 | `TestGuestBootedByTheReleaseMovesWhereItsDisksAreSupported` (e9d6cf1a) | The adoption and migration of a QEMU that 58714f6 booted, and that has run through the later upgrades: its ring-buffer console and `VIRTIO_BLK_F_SIZE_MAX`. The rolling upgrade of `test/qemu` now also boots its guests on e5a5bb6. | No test boots QEMU under 58714f6, or names `ringbuf` or that feature. |
+
+Both have tests again. 36649c1c checks six of the refusals. `TestGuestBootedByTheFirstReleaseMovesWhereItsDisksAreSupported` takes a running guest through every release, in the full `make test-qemu`.
+Its first form restarted the agents 1.3 s apart, and QEMU 7.2 exited before today's agent had started, which fits [its known crash](../../docs/vms.md#unsafe-vmms) when an agent ends while it reconnects. It now waits for a request after each release.
+It omits the old test's first part, a migration from a running agent of 58714f6.
