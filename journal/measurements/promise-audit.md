@@ -337,7 +337,7 @@ No run or trial lost a write or returned wrong data.
 | **A snapshot that was deleted after a backup was `ready` after its restore**, with no replica, and its clone retried for ever. | Trial | Fixed: it is `unknown`, and cannot be read. The trial was repeated. |
 | **An export of a clone in progress ended the clone** for good, by taking a higher grant. | Trial | Fixed: the export is refused. The trial was repeated. |
 | An incremental export with `--overwrite` could replace its own base's manifest. | Trial | Fixed by 241d800d. The trial was repeated. |
-| A late change made two agents with one machine id never safe to reboot. Every script that starts several agents without `--machine-id` then had a drain that never ended. | A repeat of the scripts | See the final run below. |
+| A late change made two agents with one machine id never safe to reboot. Every script that starts several agents without `--machine-id` then had a drain that never ended. | A repeat of the scripts | Reverted by efcbe493. |
 | The benchmark never started a VM that was lost while the records were closed, because it was `unknown`. The run was invalid. | Stage `stores`, seed 7401 | The auditor added that state to the benchmark's operator. |
 | `pki revoke` printed its result with backslash escapes. | Trial | The auditor removed the newline that caused it. |
 | One store node was wiped, a host lost power, and another store node restarted, within 2 s. That host's disk then waited for `store abandon`. | The seeded nemesis, seed 7410 | This is the rule of verification, and the message names the command. The guarantees listed it only for disks of 0.2.0, and now name this case. |
@@ -349,3 +349,26 @@ No run or trial lost a write or returned wrong data.
 - A guest that stopped writing to its hot-plugged disk looked like a lost request. Its `dd` had created a regular file in place of the departed device's node.
 - The wipe first waited until no segment was degraded. Under continuous faults and packet loss some replica nearly always lacks writes, so it timed out or never came.
 - A fixed 75 s of faults was too short at a load average above 100, when one export took 12 s. Three runs failed only for lack of a clone, a restore or a migration.
+
+### The repeat at `36649c1c`, after the last fixes
+
+Everything ran as real processes on 14 of the machine's 32 CPUs, nine clusters at a time, beside the test suite and the simulation. The load average was 100 to 350 during the seeds and the stages.
+**P1 to P4 held in every history.** The [regression scripts](regression-scripts.md#the-repeat-at-36649c1c) ran with them.
+
+| Run | Result |
+|---|---|
+| The seeded nemesis, seeds 7451 to 7460: 693 faults, 375 handoffs, 1.27 million requests | Nine passed. Seed 7454 restores backups, so it ran with the confirmation and the start of `unknown` VMs. **Seed 7458 failed:** one segment waited for `store abandon`. |
+| Its rolling upgrade from 0.3.0, seeds 7461 and 7462 | 7462 passed. **7461 failed:** one VM completed nothing for 6.3 s without a fault. |
+| The 18 stages of `tools/audit/run` that judge no latency, with seed 7451 | 17 passed, and the checker found all six mutations. **`stores` failed:** two disks waited for `store abandon`. The worst pause p99 of a scenario was 65 ms, in `links`, and the others had at most 3.7 ms. |
+| `disks` and `linux`, seeds 7451 and 7452 | All four passed: 24 checked snapshots, 6 clones, 2 restored chains, 40 growths, 4 hot-plugs, 60 replacements, 17 rebalanced replicas and 53 periods of packet loss. Only 3 migrations of Linux guests completed under those faults, and 36 failed. Two earlier runs completed 22 and 20. |
+| Three QEMU guests with partial blocks, discards, large requests and device resets, under faults of agents and store nodes | No violation in 158 attempts, of which 132 completed. |
+| The four `paced` stages | Not run here, since they need an idle machine. At `1f105c2d` on 8 CPUs, `paced-kill` kept P1 to P5, and its longest request took 548 ms. |
+
+**The wait for `store abandon`** stopped three runs of this audit, with seed 7410. Each time a host lost power, one voter was wiped before the disk's next user had verified the others, and another voter restarted.
+The store cannot tell that restart from a rollback, so it waits, as [the guarantees](../../docs/guarantees.md) say. No data is lost, but the disk needs an operator, and neither the seeded nemesis nor the benchmark gives that command.
+A copy of the nemesis that gives it passed seed 7458, but its timing differed and it never needed the command. The stage `disks` has the step, and one of its runs used it and had a valid history.
+`stores` passed three of three runs with its own seed. It can fail again until the benchmark's operator has that step.
+
+**The stall of seed 7461** fell in 6 s in which all four store nodes in use twice answered no host, and just before which the controllers had changed their leader. The VM's handoff was in doubt meanwhile, with a pause of 4.4 s.
+All nodes' data and the guests' history files were on one device with the compilers' output, so a stall of that device is the likely cause. That was not proven. The same seed passed with its files on tmpfs.
+An earlier upgrade run, seed 7431 at `64a8c20e` and a load average of 229, had such stalls on that device too, of up to 18 s, and a command that timed out.

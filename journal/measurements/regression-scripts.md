@@ -50,3 +50,26 @@ It needs the confirmation, and then reports one VM as stuck, because that VM is 
 | 2201530 | 930000000 | 2,000,164 | One VM was [shown as running](../decisions/true-vm-states.md#a-released-source-that-is-the-owner-again) without a guest |
 | 1d79a5b | 940000000 | 2,065,846 | Two rebalances [never started](../bugs/store/dropped-election-blocks-rebalance.md) |
 | d604b03 | 950000000 | 2,065,704 | No violation, with waves, restores, witness changes, stripes, shared groups and rebalances |
+
+## The repeat at 36649c1c
+
+The scripts ran nine at a time on 14 CPUs, beside other work. Those that judge times ran one at a time on 8 other CPUs, which the test suite also used.
+[The promise audit](promise-audit.md#the-repeat-at-36649c1c-after-the-last-fixes) has the seeds and the stages of the same run.
+
+| The 127 scripts of earlier bugs | Count | Scripts |
+|---|---|---|
+| Pass unchanged | 103 | Two of them on a second run: `tcg-stale-page-on-11-1` and `uefi-variables-stop-every-leader` first timed out in their setup, at load averages of 328 and 81. `many-disks-long-pause` now passes, with pauses of 62 to 83 ms. |
+| Pass with the operator's new step | 20 | As above |
+| Pass with a larger disk | 1 | `learner-skips-wait-for-intact-voter` |
+| Known exceptions | 3 | `many-queues-long-pause` and `pause-grows-with-queue-count` complete no attempt, because a pause that is estimated above 100 ms is [refused](../../docs/vms.md#many-vcpus-disks-or-queues). `discarded-copy-drops-positions` stops in its setup, waiting for writes on two store nodes. |
+
+The 28 reproductions of faults in agents, the store, the fleet and the network ran in 39 variants. `restore_after_replacement` had the confirmation added, and the others were unchanged. 37 passed at once.
+
+| Reproduction | Result |
+|---|---|
+| `precopy-delays-disk-requests` | Its wave timed out at a load average of 333. At 32 it passed, with a longest request of 70 ms. |
+| `throttle-freezes-busy-guest` | **It failed one of four runs**, with six silences over 200 ms and a longest of 341 ms. The other three had 190, 168 and 218 ms, and completed pauses of 113, 97 and 38 ms under emulation. Other tests ran on its CPUs each time. |
+| `store-down-with-packet-loss` | Passed, with a longest request of 120 ms. |
+| `commit-lost-twice` | Passed, with a longest pause of 28 ms. |
+
+A first run at 1f105c2d found one regression, in `idle-qemu-guest-rolls-back`. A partial one at cf2653f8 found that several agents on one machine could no longer drain. Both were fixed before this run.
