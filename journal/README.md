@@ -217,6 +217,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A pause of 5 s was reported as 0.56 s](bugs/qemu/many-queues-long-pause.md)
 - [A drain paused a guest with 256 queues again and again](bugs/qemu/many-vcpus-drain-never-ends.md)
 - [A guest with a NIC that booted on QEMU 10.0.13 was paused in each failed move to 11.1](bugs/qemu/nic-guest-cannot-leave-qemu-10-0.md)
+- [QEMU 7.2 exits when its agent restarts in quick succession](bugs/qemu/old-qemu-exits-in-rapid-agent-restarts.md)
 - [A TCG guest that leaves a host of an earlier release can lose a write](bugs/qemu/old-source-misses-tcg-writes.md)
 - [The pause of a QEMU VM grows with its queues](bugs/qemu/pause-grows-with-queue-count.md)
 - [A paused QEMU reconnected without end after an agent restart](bugs/qemu/paused-qemu-reconnect-loop.md)

@@ -47,5 +47,5 @@ These tests were deleted with the refused releases, but code that they covered r
 | `TestGuestBootedByTheReleaseMovesWhereItsDisksAreSupported` (e9d6cf1a) | The adoption and migration of a QEMU that 58714f6 booted, and that has run through the later upgrades: its ring-buffer console and `VIRTIO_BLK_F_SIZE_MAX`. The rolling upgrade of `test/qemu` now also boots its guests on e5a5bb6. | No test boots QEMU under 58714f6, or names `ringbuf` or that feature. |
 
 Both have tests again. 36649c1c checks six of the refusals. `TestGuestBootedByTheFirstReleaseMovesWhereItsDisksAreSupported` takes a running guest through every release, in the full `make test-qemu`.
-Its first form restarted the agents 1.3 s apart, and QEMU 7.2 exited before today's agent had started, which fits [its known crash](../../docs/vms.md#unsafe-vmms) when an agent ends while it reconnects. It now waits for a request after each release.
+Its first form restarted the agents 1.3 s apart, and QEMU 7.2 exited before today's agent had started, which is [a fault of that version](../bugs/qemu/old-qemu-exits-in-rapid-agent-restarts.md). It now waits for a request after each release.
 It omits the old test's first part, a migration from a running agent of 58714f6.
