@@ -61,3 +61,39 @@ host-full-queues: valid violations=0 s=78.9 pause=2.0/3.4/3.6 stall99=57 over200
 ```
 
 Two figures are worse than the release's: the I/O stall of `full-host`, and the pause of `storm-large-disks`, where the release's pauses did not start together.
+
+## bb66665 alone
+
+This was another VM of the same kind. `dbstall99` is the I/O stall p99 of the group `database`, and `commit99` the request latency p99 of `commit-log`.
+The withheld time is known only for a whole repeat, so it does not show whether the invalid `storm-mixed` was disturbed.
+
+```
+repeat 1: 87 s withheld, 8,398 s used
+storm-mixed: INVALID(spread) violations=0 s=51.2 pause=47.7/82.9/90.8 stall99=4421 over200=2205089 iops=55429 sent=3.4 cpu=744+518 n=2010/2011 err=0 spread=287 dbstall99=4025
+noisy-neighbour: valid violations=0 s=5.2 pause=1.3/7.6/7.6 stall99=74 over200=9737 iops=5502 sent=2.0 cpu=62+58 n=41/41 err=0 commit99=11.7
+storm-full: valid violations=0 s=128.8 pause=54.0/100.6/131.2 stall99=1548 over200=10269277 iops=79753 sent=3.5 cpu=1585+1522 n=2010/2021 err=0 spread=71
+
+repeat 2: 5 s withheld, 4,814 s used
+storm-mixed: valid violations=0 s=42.7 pause=41.5/74.1/78.9 stall99=1981 over200=632027 iops=58220 sent=2.6 cpu=620+417 n=2010/2010 err=0 spread=39 dbstall99=1741
+noisy-neighbour: valid violations=0 s=5.1 pause=1.3/5.4/5.4 stall99=84 over200=9447 iops=5719 sent=1.8 cpu=62+57 n=41/41 err=0 commit99=11.4
+
+repeat 3: 3 s withheld, 4,364 s used
+storm-mixed: valid violations=0 s=42.1 pause=42.7/76.5/84.5 stall99=1851 over200=535809 iops=58186 sent=2.5 cpu=608+406 n=2010/2010 err=0 spread=31 dbstall99=1603
+noisy-neighbour: valid violations=0 s=5.4 pause=1.3/5.4/5.4 stall99=55 over200=9765 iops=5607 sent=2.6 cpu=64+62 n=41/41 err=0 commit99=11.3
+```
+
+Repeat 2 also ran four stages of `tools/audit/run`, which all passed.
+
+| Stage | Requests | Pause p99, ms | Rebuilt replicas | Longest request, ms |
+|---|---|---|---|---|
+| `paced-kill` | 939,696 | 1.7 | 121 | 50 |
+| `paced-pause` | 951,729 | 1.8 | 121 | 59 |
+| `paced-wipe` | 960,047 | 1.9 | 120 | 50 |
+| `paced-removal` | 941,722 | 2.0 | Not recorded | Not recorded |
+
+Repeat 3 also ran `tools/databasebench --cases 'select-1|echo' --systems drainless`, both cases at once, with Linux guests under TCG. Distributions are p50/p99/max.
+
+```
+select-1: valid violations=0 n=100/100 guest_io_errors=0 client_timeouts=0 client_resets=0 pause_ms=18/22/23 client_longest_request_ms=104/134/137
+echo: valid violations=0 n=200/200 guest_io_errors=0 client_timeouts=0 client_resets=0 datagrams_lost=0 pause_ms=14/18/39 guest_gap_ms=48/80/88 client_longest_request_ms=99/162/170
+```
