@@ -97,3 +97,20 @@ Repeat 3 also ran `tools/databasebench --cases 'select-1|echo' --systems drainle
 select-1: valid violations=0 n=100/100 guest_io_errors=0 client_timeouts=0 client_resets=0 pause_ms=18/22/23 client_longest_request_ms=104/134/137
 echo: valid violations=0 n=200/200 guest_io_errors=0 client_timeouts=0 client_resets=0 datagrams_lost=0 pause_ms=14/18/39 guest_gap_ms=48/80/88 client_longest_request_ms=99/162/170
 ```
+
+## 788f740 against release e5a5bb6
+
+This was a third VM. 788f740 has the same programs as bb66665. No repeat had more than 4 s withheld.
+
+```
+e5a5bb6 noisy-neighbour: valid violations=0 s=38.7 pause=1.3/9.6/9.6 stall99=105 over200=72914 iops=6332 sent=7.9 cpu=406+455 n=41/41 err=0 commit99=8.8
+788f740 noisy-neighbour: valid violations=0 s=5.9 pause=1.4/5.6/5.6 stall99=91 over200=10015 iops=5053 sent=2.0 cpu=71+69 n=41/41 err=0 commit99=12.4
+e5a5bb6 noisy-neighbour: valid violations=0 s=32.5 pause=1.3/15.4/15.4 stall99=75 over200=59004 iops=6007 sent=5.0 cpu=348+386 n=41/41 err=0 commit99=9.1
+788f740 noisy-neighbour: valid violations=0 s=5.2 pause=1.3/5.0/5.0 stall99=82 over200=9074 iops=5210 sent=2.0 cpu=63+61 n=41/41 err=0 commit99=11.9
+788f740 storm-full: valid violations=0 s=121.4 pause=53.9/95.7/99.4 stall99=1200 over200=10084440 iops=83066 sent=3.5 cpu=1467+1419 n=2010/2013 err=0 spread=57
+e5a5bb6 noisy-neighbour: valid violations=0 s=34.9 pause=1.3/8.7/8.7 stall99=55 over200=66747 iops=6300 sent=6.0 cpu=368+414 n=41/41 err=0 commit99=8.9
+788f740 noisy-neighbour: valid violations=0 s=6.0 pause=1.4/6.3/6.3 stall99=82 over200=11198 iops=5507 sent=2.3 cpu=73+71 n=41/41 err=0 commit99=11.5
+788f740 storm-full: valid violations=0 s=116.6 pause=53.3/99.7/106.9 stall99=1373 over200=10374173 iops=88978 sent=3.4 cpu=1388+1340 n=2010/2023 err=0 spread=75
+```
+
+During the wave of `noisy-neighbour`, the commit latency is about 3 ms higher than the release's and the IOPS are about 15% lower. The wave is about six times shorter. The cause was not profiled.
