@@ -546,6 +546,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 
 ## measurements
 
+- [Release 0.4.0 against its requirements](measurements/acceptance-of-0.4.0.md)
 - [Acceptance runs](measurements/acceptance-runs.md)
 - [The baseline](measurements/baseline.md)
 - [The benchmark across machines](measurements/benchmark-machines.md)

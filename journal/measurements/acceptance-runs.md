@@ -114,3 +114,19 @@ e5a5bb6 noisy-neighbour: valid violations=0 s=34.9 pause=1.3/8.7/8.7 stall99=55 
 ```
 
 During the wave of `noisy-neighbour`, the commit latency is about 3 ms higher than the release's and the IOPS are about 15% lower. The wave is about six times shorter. The cause was not profiled.
+
+## The remaining scenarios, at 36649c1
+
+`wave` ran on another VM of 32 vCPUs that ran nothing else. The others ran once each on 24 cores of a busy machine, so only their verdicts count.
+
+```
+wave: valid violations=0 s=1039.3 pause=1.2/6.8/40.3 stall99=513 iops=129596 sent=2.1 cpu=10623+10301 n=45045/45045 err=0
+crashes: valid violations=0 s=196.6 pause=1.4/2.8/4.0 stall99=988 over200=135873 iops=15068 sent=1.2 cpu=393+563
+large-vm: valid violations=0 s=15.8 pause=1.3/4.5/4.5 stall99=62 over200=0 iops=11205 sent=1.2 cpu=80+46
+late-writes: valid violations=0 s=17.8 pause=1.9/5.3/5.3 stall99=1252 over200=36890 iops=13512 sent=1.7 cpu=30+38
+slow-tail: valid violations=0 s=48.3 pause=1.5/3.4/5.3 stall99=79 over200=140044 iops=45511 sent=2.1 cpu=129+233
+```
+
+An earlier run of `wave`, of ef61150 on another machine, took 810 s with a pause p99 of 4.7 ms. The two were not compared on one machine.
+
+The simulation passed 4,132,025 handoffs at that commit, on the seeds from 970000000. `throttle-freezes-busy-guest` passed three further runs at a load average under 20, with a longest silence of 130, 152 and 98 ms.
