@@ -4,6 +4,7 @@ package qemu
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,8 @@ func TestLinuxSeesItsDiskGrow(t *testing.T) {
 		c.skipOlderVersionIfShort()
 		v := c.createLinuxVM(1, "")
 		v.waitForBootCount(1)
+		// On a fast store, every request completes before the only vCPU can count it.
+		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond})
 		v.startFio(4)
 		v.runCommand("disk", "resize", "linux-1", "--size=1GiB")
 		v.waitForDiskMiB("vdb", 1024)

@@ -36,6 +36,8 @@ func TestLinuxGetsAndLosesADiskWhileItRuns(t *testing.T) {
 		const compareData = "echo 3 >/proc/sys/vm/drop_caches; head -c 1048576 /dev/vdc | cmp - /tmp/data"
 		v := c.createLinuxVM(1, "")
 		v.waitForBootCount(1)
+		// On a fast store, every request completes before the only vCPU can count it.
+		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond})
 		v.startFio(4)
 		v.runCommand("disk", "create", "data", "--size=16MiB")
 		v.runCommand("vm", "attach", v.name, "data")
