@@ -22,14 +22,17 @@ const (
 	OldestFormatVersion = 2
 	// firstFeatureFormatVersion introduced Feature records.
 	firstFeatureFormatVersion = 3
-	FormatVersion             = 4
+	records4FormatVersion     = 4
+	FormatVersion             = 5
 )
 
 // GetFormatVersion returns the lowest version of a state that has key.
 func GetFormatVersion(key string) uint32 {
 	switch {
-	case key == featurePrefix+feature.Records4.Name:
+	case key == featurePrefix+feature.Records5.Name:
 		return FormatVersion
+	case key == featurePrefix+feature.Records4.Name:
+		return records4FormatVersion
 	case strings.HasPrefix(key, featurePrefix):
 		return firstFeatureFormatVersion
 	}

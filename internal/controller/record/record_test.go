@@ -14,7 +14,7 @@ func TestOtherFormatVersionsAreRefused(t *testing.T) {
 	data, err := proto.Marshal(&record.Leadership{FormatVersion: record.FormatVersion + 1})
 	require.NoError(t, err)
 	_, err = record.DecodeLeadership(data)
-	require.ErrorContains(t, err, "format version 5, expected 2 to 4")
+	require.ErrorContains(t, err, "format version 6, expected 2 to 5")
 }
 
 func TestMalformedRecordsAreRefused(t *testing.T) {

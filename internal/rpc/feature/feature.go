@@ -56,6 +56,9 @@ var SafetyRecords = Define("safety-records")
 // Records4 allows the records and fields of format version 4, which a controller of release e5a5bb6 would refuse, ignore or drop.
 var Records4 = Define("controller-records-4")
 
+// Records5 allows the records and fields of format version 5, which a controller of release 0.4.0 would refuse, ignore or drop.
+var Records5 = Define("controller-records-5")
+
 // CheckVersion returns an error if node, which reports names, is older than the oldest release that this one can run beside.
 func CheckVersion(node pki.Identity, names []string) error {
 	if slices.Contains(names, SafetyRecords.Name) {
