@@ -189,15 +189,17 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 			config.Logger.Info("this controller is the leader", "term", term.Number, "records", recordCount, "indexing", time.Since(startTime))
 		})
 		d.service.Elected.Store(nil)
-		isFatal := ctx.Err() != nil || errors.Is(err, core.ErrInconsistent)
-		term.End(isFatal)
-		if isFatal {
+		isDefect := errors.Is(err, core.ErrInconsistent) || errors.Is(err, leader.ErrPanic)
+		term.End(ctx.Err() != nil || isDefect)
+		if ctx.Err() != nil {
 			return err
 		}
 		config.Logger.Warn("this controller is no longer the leader", "term", term.Number, "error", err)
 		config.Telemetry.SetHealthCheck(func() error { return nil })
 		if isolatedTerm = 0; errors.Is(err, leader.ErrIsolated) {
 			isolatedTerm = term.Number
+		}
+		if isolatedTerm != 0 || isDefect {
 			election.YieldTerm(ctx)
 		}
 	}

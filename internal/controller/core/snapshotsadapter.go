@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/calls"
 	"drainless/internal/controller/core/segments"
@@ -43,6 +45,9 @@ func (e snapshotsEnvironment) FindDisks(vmName, diskName string) (found []*segme
 	}
 	if v != nil && v.Stop.GetDeleteVm() {
 		return nil, apicall.NewStateError("VM %q is being deleted", v.Spec.Name)
+	}
+	if index := slices.IndexFunc(found, (*segments.Disk).IsDeleted); index >= 0 {
+		return nil, apicall.NewStateError("%s", found[index].DescribeWait())
 	}
 	return found, nil
 }

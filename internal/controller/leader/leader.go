@@ -64,6 +64,8 @@ type Leader struct {
 
 	mutex sync.Mutex
 	core  *core.Core
+	// failure is the first ErrPanic. Nothing uses core after it.
+	failure error
 	// revocations are those of the core once it is loaded.
 	revocations *machine.Revocations
 	// sharing is nil without ShareRevocations.
@@ -141,15 +143,12 @@ func (l *Leader) updateOnceLoaded(change func()) {
 // runWhileRenewing keeps the term alive during work, which in a large fleet
 // can take longer than the followers wait. After an error, work may still run.
 func (l *Leader) runWhileRenewing(ctx context.Context, timeout time.Duration, work func()) error {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		work()
-	}()
+	done := make(chan error, 1)
+	go func() { done <- catchPanic(work) }()
 	for range timeout / etcd.RenewalInterval {
 		select {
-		case <-done:
-			return nil
+		case err := <-done:
+			return err
 		case <-time.After(etcd.RenewalInterval):
 			if err := l.term.Commit(ctx, nil); err != nil {
 				return err
@@ -170,13 +169,16 @@ func (l *Leader) Run(ctx context.Context, config core.Config, records []record.R
 	if err := l.loadCore(ctx, config, records); err != nil {
 		return err
 	}
-	l.update(func() {
+	err := l.tryUpdate(func() {
 		close(l.loaded)
 		l.revocations = l.core.Machines.GetRevocations()
 		for link := range l.trackedLinks {
 			l.applyBatch(link, &relay.Batch{})
 		}
 	})
+	if err != nil {
+		return err
+	}
 	onLoaded()
 	go func() {
 		ticker, balanceTicker := time.NewTicker(tickInterval), time.NewTicker(balanceInterval)
@@ -214,14 +216,23 @@ func (l *Leader) CheckHealth() error {
 	return nil
 }
 
-// update runs change on a settled core with the current time, and settles it again.
-func (l *Leader) update(change func()) {
+// update is tryUpdate for a caller that needs no result. Run reports a panic.
+func (l *Leader) update(change func()) { _ = l.tryUpdate(change) }
+
+// tryUpdate runs change on a settled core with the current time, and settles it again.
+// It returns an ErrPanic if that panics, and errNotLeader after an earlier panic.
+func (l *Leader) tryUpdate(change func()) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.core.SetTime(time.Now())
-	l.core.Settle()
-	change()
-	l.core.Settle()
+	if l.failure != nil {
+		return errNotLeader
+	}
+	return l.runOrFailTerm(func() {
+		l.core.SetTime(time.Now())
+		l.core.Settle()
+		change()
+		l.core.Settle()
+	})
 }
 
 // commitWrites keeps one transaction in flight, so a batch is whatever
@@ -235,6 +246,9 @@ func (l *Leader) commitWrites(ctx context.Context) error {
 		err := l.runWhileRenewing(ctx, blockedTimeout, func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
+			if termErr = l.failure; termErr != nil {
+				return
+			}
 			l.finishBatch(len(changes), groupCount, lineage.WriteCount)
 			changes, groupCount = l.takeBatch()
 			needsWrite = groupCount > 0 || l.tracker.NeedsWrite()

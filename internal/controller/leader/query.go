@@ -81,12 +81,12 @@ func runQuery[T any](ctx context.Context, l *Leader, options callOptions, start 
 		}
 	}(changed)
 
-	l.update(func() {
+	updateErr := l.tryUpdate(func() {
 		query, err = start(l.core)
 		l.core.Settle()
 		poll()
 	})
-	for {
+	for updateErr == nil {
 		select {
 		case releaseErr := <-committed:
 			if err = cmp.Or(releaseErr, err); err != nil {
@@ -97,16 +97,20 @@ func runQuery[T any](ctx context.Context, l *Leader, options callOptions, start 
 			}
 			return result, nil
 		case <-changed:
-			l.update(poll)
+			updateErr = l.tryUpdate(poll)
 		case <-timedOut:
 			hasTimedOut = true
-			l.update(poll)
+			updateErr = l.tryUpdate(poll)
 		case <-l.ended:
 			return none, errNotLeader
 		case <-ctx.Done():
 			return none, status.FromContextError(ctx.Err()).Err()
 		}
 	}
+	if errors.Is(updateErr, ErrPanic) {
+		return none, newPanicStatus(updateErr)
+	}
+	return none, updateErr
 }
 
 func (l *Leader) addWatcher(topics []core.Topic, watcher chan struct{}) {

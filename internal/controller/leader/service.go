@@ -178,7 +178,12 @@ func (s *Service) PlanWave(ctx context.Context, request *apiv1.PlanWaveRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return planner.Run(), nil
+	var plan *apiv1.WavePlan
+	// The planner has a clone of the fleet, so the term continues.
+	if err := catchPanic(func() { plan = planner.Run() }); err != nil {
+		return nil, newPanicStatus(err)
+	}
+	return plan, nil
 }
 
 func (s *Service) StartWave(ctx context.Context, request *apiv1.StartWaveRequest) (*apiv1.Wave, error) {

@@ -58,9 +58,11 @@ func (l *Leader) waitUntilOpen(ctx context.Context, logger *slog.Logger) error {
 func (l *Leader) updateTracker(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.tracker.SetTime(time.Now())
-	change()
-	l.publishTracker()
+	_ = l.runOrFailTerm(func() { // Run reports a panic.
+		l.tracker.SetTime(time.Now())
+		change()
+		l.publishTracker()
+	})
 }
 
 // publishTracker carries out what the tracker's inputs have made due. It needs the mutex.
@@ -73,7 +75,7 @@ func (l *Leader) publishTracker() {
 		signal(l.writeQueued)
 	}
 	l.recordsState.Store(int32(l.tracker.GetState()))
-	if l.isLoaded() {
+	if l.isLoaded() && l.failure == nil {
 		l.releaseWitnessedEffects()
 	}
 }

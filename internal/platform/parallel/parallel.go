@@ -2,8 +2,11 @@
 package parallel
 
 import (
+	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync"
+	"sync/atomic"
 )
 
 // minPartLength keeps small inputs on the caller's goroutine.
@@ -15,13 +18,24 @@ func CountParts(itemCount int) int {
 }
 
 // RunParts calls run concurrently for each part below partCount, and waits for the calls.
+// A panic of any part continues on the caller's goroutine, which can recover it.
 func RunParts(partCount int, run func(part int)) {
 	var group sync.WaitGroup
+	var panicText atomic.Pointer[string]
 	for part := 1; part < partCount; part++ {
-		group.Go(func() { run(part) })
+		group.Go(func() {
+			defer func() {
+				if cause := recover(); cause != nil {
+					panicText.Store(new(fmt.Sprintf("%v\n%s", cause, debug.Stack())))
+				}
+			}()
+			run(part)
+		})
 	}
 	run(0)
-	group.Wait()
+	if group.Wait(); panicText.Load() != nil {
+		panic(*panicText.Load())
+	}
 }
 
 // RunAll calls the tasks concurrently, and waits for them.

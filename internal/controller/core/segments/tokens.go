@@ -28,9 +28,9 @@ func (m *Manager) signConfiguration(id segmentID) []byte {
 	return g.lastSigned.token
 }
 
-// BuildConfiguration returns what the token of one segment says.
+// BuildConfiguration returns what the token of one segment says. It reads the record, since a deleted disk has no groups.
 func (d *Disk) BuildConfiguration(index int) vdisk.SegmentConfig {
-	g, config := d.groups[index], newConfig(d.Disk)
+	g, config := d.Segments[index], newConfig(d.Disk)
 	config.Index, config.Version, config.GrownBytes = uint32(index), g.Version, g.GrownBytes
 	config.Learner, config.LearnerSlot = g.Learner.Convert(), uint8(g.LearnerSlot)
 	config.SeedSlots, config.RecoveryGrant = uint8(g.SeedSlots), g.RecoveryGrantNumber

@@ -183,6 +183,8 @@ func (m *Manager) explainCloneFailure(c *clone, d *segments.Disk) string {
 	switch {
 	case c.source == nil || c.getSourceDisk() == nil:
 		return "its snapshot or its source disk was deleted"
+	case d.IsDeleted():
+		return d.DescribeWait()
 	case d.LastGrantNumber > c.GrantNumber:
 		return fmt.Sprintf("grant %d of an import or export has taken over the disk", d.LastGrantNumber)
 	case getGeneration(d) != 0:

@@ -36,7 +36,7 @@ type Environment interface {
 	CheckSnapshotsEnabled() error
 	// FindDisks returns the disks of a VM or, without vmName, one disk. None is being deleted.
 	FindDisks(vmName, diskName string) ([]*segments.Disk, error)
-	// GetDisk returns nil for a deleted disk.
+	// GetDisk returns nil for a disk without a record. Restored records can have one whose replicas are deleted.
 	GetDisk(diskID uint64) *segments.Disk
 	// FindOwner returns the running VM of a disk and the link to its host, or a nil link.
 	FindOwner(diskID uint64) (vmID uint64, link *calls.Link)

@@ -75,7 +75,7 @@ func (m *Manager) sumReports(diskID, cutID uint64) (heldBytes uint64, replicaCou
 // explainDamage returns why the disk's part of a snapshot cannot be read, or "".
 func (m *Manager) explainDamage(saved *record.SnapshotDisk) string {
 	switch d := m.config.GetDisk(saved.Id); {
-	case d == nil:
+	case d == nil || d.IsDeleted():
 		return fmt.Sprintf("disk %q was deleted", saved.Name)
 	case getGeneration(d) != saved.Generation:
 		return fmt.Sprintf("`disk recover` has discarded the snapshots of disk %q", saved.Name)
