@@ -39,6 +39,8 @@ type checkpointProgress struct {
 	// startPageCount and startPosition are the log's counters at the latest start.
 	startPageCount uint64
 	startPosition  Position
+	// endPageCount is the log's counter at the latest completion.
+	endPageCount uint64
 	// isRequested asks for a checkpoint ahead of the interval.
 	isRequested bool
 }
@@ -53,7 +55,8 @@ func (e *Engine) isCheckpointDue() bool {
 		return true
 	}
 	// Without this condition, checkpoints and compaction could trigger each other forever.
-	if e.appliedPosition == e.checkpoint.startPosition {
+	// The scrub and maintenance add commits without a mutation, so the position is not enough.
+	if e.appliedPosition == e.checkpoint.startPosition && e.log.writtenPageCount-e.checkpoint.endPageCount < uint64(e.files.pagesPerFile/2) {
 		return false
 	}
 	sizeBytes := e.index.getCheckpointBytes()
@@ -100,7 +103,7 @@ func (e *Engine) advanceCheckpoint() (bool, error) {
 		return false, err
 	}
 	testhook.MarkBranch("engine.checkpoint")
-	progress.isRunning, progress.remaining = false, nil
+	progress.isRunning, progress.remaining, progress.endPageCount = false, nil, e.log.writtenPageCount
 	e.checkpointCount++
 	return true, nil
 }

@@ -17,6 +17,8 @@ const (
 	pacedStepPageCount = 64
 	largeStepPageCount = 1024
 	largeCommitBytes   = 1 << 20
+	// maxRetryDelayExponent limits the wait after a victim's read error to 1,024 successful probes.
+	maxRetryDelayExponent = 10
 )
 
 // destination is a file that Maintain fills outside the chain of commits.
@@ -115,7 +117,6 @@ func (e *Engine) retireVictim() {
 	if e.index.pagedSlots.hasSlot(victim.slot) {
 		if e.index.pagedSlots.setSlot(victim.slot, false); e.reserveSpace(0, pagedSlotRecordBytes, 0) == nil {
 			e.appendMaintenanceRecords(appendPagedSlotRecord(e.record[:0], victim.slot, false))
-			e.checkpoint.startPosition = 0 // These commits add up, even without a mutation.
 		}
 	}
 	e.files.retireFile(victim, e.log.getLatestCommit())
@@ -137,7 +138,7 @@ func (e *Engine) getMinGain(isShortOfSpace bool) int {
 }
 
 func (e *Engine) canCompact(file *logFile) bool {
-	return file.isInUse && !file.isUnreadable && file.lastCommit != e.log.commit && file != e.compaction.destination.file && file != e.merge.destination.file
+	return file.isInUse && file.retryProbeCount <= e.scrub.probeCount && file.lastCommit != e.log.commit && file != e.compaction.destination.file && file != e.merge.destination.file
 }
 
 // selectVictim returns the tracked file with the fewest live pages, or nil if
@@ -220,7 +221,10 @@ func (e *Engine) movePages() error {
 		data.Release()
 	})
 	if readError != nil {
-		victim.isUnreadable, progress.victim = !isResourceError(readError), nil
+		if progress.victim = nil; !isResourceError(readError) {
+			victim.retryProbeCount = e.scrub.probeCount + 1<<victim.readFailureCount
+			victim.readFailureCount = min(victim.readFailureCount+1, maxRetryDelayExponent)
+		}
 		return fmt.Errorf("compact %s: %w", formatFileName(victim.slot), readError)
 	}
 	if writeError != nil {

@@ -90,8 +90,9 @@ type Engine struct {
 	failure error
 
 	// replay is nil except while Open divides the segments among goroutines.
-	replay     *parallelReplay
-	unreadable unreadableSets
+	replay       *parallelReplay
+	verification verification
+	unreadable   unreadableSets
 
 	space space
 	maintenance
@@ -144,6 +145,7 @@ func (e *Engine) GetStatistics() Statistics {
 // Close makes all mutations durable and closes the files. No read may be pending.
 func (e *Engine) Close() error {
 	e.saveScrubCursor()
+	e.logUnreadableSetsIfPossible()
 	_, err := e.Commit()
 	for copyCount := 0; err == nil && copyCount < superblockCopyCount; copyCount++ {
 		err = e.Confirm()

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 )
@@ -20,9 +21,10 @@ type logFile struct {
 	// isWritten is set once its pages are known to have been written, so that
 	// overwriting them changes no file metadata.
 	isWritten bool
-	// isUnreadable keeps compaction away from a file that returned a read error,
-	// until repair releases one of its pages.
-	isUnreadable bool
+	// readFailureCount counts the failed attempts to compact the file. The next one waits until
+	// scrubProgress.probeCount is retryProbeCount, or until repair releases one of its pages.
+	readFailureCount uint8
+	retryProbeCount  uint64
 	// isCopyOnWrite marks a file that is removed instead of being reused.
 	isCopyOnWrite bool
 	// durablePageCount is the number of leading pages that are on the disk. Later
@@ -152,7 +154,7 @@ func (t *fileTable) releasePage(l location, owner pageOwner) {
 			t.emptied = append(t.emptied, file)
 		}
 	}
-	file.livePageCount, file.isUnreadable = max(file.livePageCount-1, 0), false
+	file.livePageCount, file.retryProbeCount = max(file.livePageCount-1, 0), 0
 }
 
 // trackFile starts without owners.
@@ -197,7 +199,7 @@ func (t *fileTable) endLoad(generation uint64) { t.loadCounts[generation%2]-- }
 func (t *fileTable) takeFreeFile() *logFile {
 	file := t.free[len(t.free)-1]
 	t.free = t.free[:len(t.free)-1]
-	file.durablePageCount = 0
+	file.durablePageCount, file.readFailureCount = 0, 0
 	t.markInUse(file)
 	return file
 }
@@ -275,7 +277,12 @@ func (t *fileTable) removeFreeFile(runIO func(func())) error {
 func (t *fileTable) removeFile(file *logFile, runIO func(func())) error {
 	t.slots[file.slot] = nil
 	var err error
-	runIO(func() { err = errors.Join(file.Close(), t.system.Remove(formatFileName(file.slot))) })
+	runIO(func() {
+		if err = t.system.Remove(formatFileName(file.slot)); file.isShort() && errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		err = errors.Join(err, file.Close())
+	})
 	t.unusedSlots = append(t.unusedSlots, file.slot)
 	return err
 }

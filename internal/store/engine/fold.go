@@ -45,7 +45,6 @@ func (e *Engine) foldLayers() (hasProgressed bool, err error) {
 		workCount += 1 + c.countEntries(0, ChunkBlocks)
 		err = e.foldChunk(s, chunkReference{source, c.index})
 	}
-	e.checkpoint.startPosition = 0 // These commits add up, even without a mutation.
 	return err == nil, err
 }
 

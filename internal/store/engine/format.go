@@ -16,7 +16,9 @@ import (
 // little-endian.
 const (
 	// FormatVersion is the version of the log files.
-	FormatVersion = 5
+	FormatVersion = 6
+	// uncheckedFormatVersion may lack bits of index.pagedSlots, and has no record of damaged index pages.
+	uncheckedFormatVersion = 5
 	// firstPagedFormatVersion has index pages, and locations of more than 32 bits.
 	firstPagedFormatVersion = 5
 	// minFormatVersion is read too. Its batches lack batchFlagFirst and batchFlagMetadataParity.

@@ -21,6 +21,9 @@ const (
 
 	// entryFlagReplacement shares a field with the offset.
 	entryFlagReplacement = 1 << 15
+
+	// These share one byte in the image of a pageSet.
+	setFlagContested, setFlagDamaged = 1, 2
 )
 
 // getImageBytes returns the most that the detail adds to the chunk's record.
@@ -71,7 +74,7 @@ func appendChunkFields(record []byte, c *chunk) []byte {
 	if set == nil {
 		return appendEntries(record, nil)
 	}
-	record = append(littleEndian.AppendUint64(appendEntries(record, set.pages), set.digest), encodeBool(set.isContested))
+	record = append(littleEndian.AppendUint64(appendEntries(record, set.pages), set.digest), encodeBool(set.isContested)*setFlagContested|encodeBool(set.isDamaged)*setFlagDamaged)
 	record = appendMask(appendMask(record, invertUnbuffered(set.current, &d.mask)), set.stale)
 	record = littleEndian.AppendUint16(record, uint16(len(set.moves)))
 	for _, move := range set.moves {
@@ -211,7 +214,8 @@ func (d *decoder) readDetail(c *chunk) (isValid bool) {
 	if set == nil {
 		set = &pageSet{}
 	}
-	*set = pageSet{pages: pages, moves: set.moves, digest: d.readUint64(), isContested: d.readUint8() != 0}
+	digest, flags := d.readUint64(), d.readUint8()
+	*set = pageSet{pages: pages, moves: set.moves, digest: digest, isContested: flags&setFlagContested != 0, isDamaged: flags&setFlagDamaged != 0}
 	set.current, set.stale = invertUnbuffered(d.readMask(), &c.detail.mask), d.readMask()
 	set.moves = resizeCompactly(set.moves, int(d.readUint16()))
 	for i := range set.moves {

@@ -184,3 +184,91 @@ func TestMissingFileOfIndexPagesKeepsTheIncarnationAndTheOtherChunks(t *testing.
 		require.Equal(t, BlockData, readState(e, 5*ChunkBlocks/4))
 	}
 }
+
+func TestNodeWithoutSpaceForAMissingFileStartsAndKeepsItsLosses(t *testing.T) {
+	system := NewMemoryFileSystem()
+	l := newPagedLog(t, system, Options{FileBytes: 256 << 10}, 2*ChunkBlocks)
+	lostCount := l.files.slots[0].livePageCount
+	require.NoError(t, system.Remove(formatFileName(0)))
+	system.SetCapacity(system.GetUsedBytes())
+	for range 2 {
+		l.Engine = reopenWithoutLoss(t, system)
+		require.Len(t, l.ListLost(testKey), lostCount)
+	}
+	system.SetCapacity(0)
+	runUntilIdle(t, l.Engine)
+	for _, lost := range l.ListLost(testKey) {
+		l.writeBlocks(int(lost.Block))
+	}
+	for range 60 {
+		l.overwriteRandomBlocks(64)
+	}
+	require.False(t, slices.ContainsFunc(l.files.slots, func(file *logFile) bool { return file != nil && file.isShort() }))
+	l.requireContents(l.Engine, 0)
+}
+
+func TestRepairOfALostIndexFileNeedsNoSecondCopyOfTheData(t *testing.T) {
+	const chunkCount = 8
+	system := NewMemoryFileSystem()
+	system.SetCapacity(chunkCount * ChunkBlocks * pageBytes * 100 / 65)
+	l := newPagedLog(t, system, Options{FileBytes: 512 << 10}, chunkCount*ChunkBlocks)
+	for c := range l.getSegment(testKey).iterateChunks(0, chunkCount) {
+		_ = system.Remove(formatFileName(l.files.getSlot(c.getPageSet().pages[0].location))) // Several chunks have one file.
+	}
+	l.Engine = reopenWithoutLoss(t, system)
+	unreadableChunks := l.ListUnreadableChunks()
+	require.GreaterOrEqual(t, len(unreadableChunks), chunkCount*3/4)
+	for _, unreadable := range unreadableChunks {
+		for block := uint64(unreadable.Chunk) * ChunkBlocks; block < uint64(unreadable.Chunk+1)*ChunkBlocks; block++ {
+			if block%64 == 0 {
+				maintainDespiteIndexErrors(t, l.Engine)
+			}
+			write := newWrite(testKey, Extent{l.versions[block], block, 1, false})
+			write.Purpose = PurposeRepair
+			_, err := l.WriteSettled(testKey, write)
+			require.NoError(t, err)
+		}
+		_, err := l.DiscardIndexPages(unreadable)
+		require.NoError(t, err)
+	}
+	runUntilIdle(t, l.Engine)
+	l.requireContents(l.Engine, 0)
+}
+
+func TestCompactionResumesAfterReadErrors(t *testing.T) {
+	const blockCount = ChunkBlocks
+	system := NewMemoryFileSystem()
+	e := openEngine(t, system, 256<<10)
+	for block := range uint64(blockCount) {
+		writeBlock(t, e, block, block+1)
+	}
+	settleSequence(t, e, blockCount)
+	runUntilIdle(t, e)
+	system.SetReadError(syscall.EIO)
+	for block := uint64(0); block < blockCount; block += 16 {
+		writeExtent(t, e, Extent{newVersion(1, blockCount+1+block), block, 15, true})
+	}
+	settleSequence(t, e, 2*blockCount)
+	for range 200 {
+		commitLog(t, e)
+		_, _ = e.Maintain()
+	}
+	require.Zero(t, e.GetStatistics().MovedBytes)
+	system.SetReadError(nil)
+	require.NoError(t, e.ProbeRead())
+	runUntilIdle(t, e)
+	require.LessOrEqual(t, e.files.inUseCount, 5)
+}
+
+func TestScrubOfAnIdleFullNodeLeavesTheMetadataReserve(t *testing.T) {
+	system := NewMemoryFileSystem()
+	system.SetCapacity(48 * MinFileBytes)
+	l := newPagedLog(t, system, Options{FileBytes: MinFileBytes}, 400)
+	for range 300 {
+		for l.StartScrub(); l.IsScrubRunning(); runUntilIdle(t, l.Engine) {
+			l.AdvanceScrub(maxScrubCount)
+		}
+	}
+	_, err := l.SetMetadata(testKey, []byte("fence"))
+	require.NoError(t, err)
+}

@@ -59,28 +59,52 @@ type missingVersion struct {
 	isPaged bool
 }
 
-// storeMissingAsLost makes the versions on the missing pages of short files lost, and extends those
-// files only once that is durable: no later start could tell their pages from intact ones.
+// storeMissingAsLost makes the versions and index pages on the missing pages of short files lost, and extends
+// those files only once that is durable: no later start could tell their pages from intact ones. Without
+// space for the records or for the extension a file stays short, and is removed once it is empty.
 func (e *Engine) storeMissingAsLost() error {
 	shortFiles := slices.DeleteFunc(slices.Clone(e.files.slots), func(file *logFile) bool { return file == nil || !file.isShort() })
 	if len(shortFiles) == 0 {
 		return nil
 	}
-	for _, missing := range e.scrub.missingBlocks {
-		// Those for whose record the disk has no space stay corrupt.
-		if e.reserveSpace(0, pagedLossRecordBytes, e.getMetadataReserve()) == nil {
-			e.moveToLost(missing)
+	hasUnloggedLoss := map[*logFile]bool{}
+	logLosses := func(losses []missingVersion, logLoss func(missingVersion)) {
+		for _, missing := range losses {
+			if e.reserveSpace(0, pagedLossRecordBytes, e.getMetadataReserve()) == nil {
+				logLoss(missing)
+			} else {
+				hasUnloggedLoss[e.files.getFile(e.files.getSlot(missing.location))] = true
+			}
 		}
 	}
+	logLosses(e.verification.missingIndexPages, e.loseIndexPage)
+	logLosses(e.scrub.missingBlocks, e.moveToLost)
 	if _, err := e.Commit(); err != nil {
 		return err
 	}
 	for _, file := range shortFiles {
-		if err := e.files.repairFile(file); err != nil {
+		err := ErrFull
+		if !hasUnloggedLoss[file] {
+			err = e.files.repairFile(file)
+		}
+		if errors.Is(err, ErrFull) || isOutOfSpace(err) {
+			file.isCopyOnWrite = true
+		} else if err != nil {
 			return err
 		}
 	}
+	if d := &e.compaction.destination; d.file != nil && d.file.isShort() {
+		d.file = nil
+	}
 	return nil
+}
+
+func (e *Engine) loseIndexPage(missing missingVersion) {
+	x, s := &e.index, e.getSegment(missing.key)
+	if x.moveEntries(s, missing.block, missing.location, lostLocation) {
+		x.releaseFilePage(s, missing.block, missing.location)
+		e.appendRecords(appendMoveRecord(e.record[:0], s.key, missing.block, missing.location, lostLocation))
+	}
 }
 
 func (e *Engine) moveToLost(missing missingVersion) {

@@ -182,11 +182,11 @@ func (e *Engine) publishWriteLoad() {
 }
 
 // A checkpoint that is late and makes progress suspends the steps after the first urgentStepCount.
-const urgentStepCount = 3
+const urgentStepCount = 4
 
 var maintenanceSteps = [...]func(*Engine) (hasProgressed bool, err error){
-	(*Engine).removeCopyOnWriteFile, (*Engine).adjustFreeFiles, (*Engine).advanceCheckpoint, (*Engine).resolveChunks, (*Engine).mergeChunks,
-	(*Engine).foldLayers, (*Engine).advanceScan, (*Engine).advanceCompaction, (*Engine).evictOwners,
+	(*Engine).removeCopyOnWriteFile, (*Engine).adjustFreeFiles, (*Engine).logUnreadableSets, (*Engine).advanceCheckpoint,
+	(*Engine).resolveChunks, (*Engine).mergeChunks, (*Engine).foldLayers, (*Engine).advanceScan, (*Engine).advanceCompaction, (*Engine).evictOwners,
 }
 
 // Maintain does one bounded step of deletion, merging, checkpointing, compaction and

@@ -312,6 +312,13 @@ func (m *MemoryFileSystem) Extend(name string, sizeBytes int64) error {
 		return err
 	}
 	index, isFound := m.findFile(name)
+	addedBytes := sizeBytes
+	if isFound {
+		addedBytes -= int64(len(m.files[index].cached)) * pageBytes
+	}
+	if m.capacityBytes > 0 && m.sumFileBytes()+addedBytes > m.capacityBytes {
+		return ErrFull
+	}
 	if !isFound {
 		m.files = slices.Insert(m.files, index, &memoryFile{system: m, name: name})
 	}
@@ -372,6 +379,10 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	data = slices.Clone(data)
+	if addedCount := (int(offset)+len(data))/pageBytes - len(f.cached); addedCount > 0 {
+		added := make([]memoryPage, addedCount)
+		f.cached, f.durable = slices.Concat(f.cached, added), slices.Concat(f.durable, added)
+	}
 	for i := range len(data) / pageBytes {
 		page := int(offset/pageBytes) + i
 		f.cached[page] = memoryPage(getPage(data, i))

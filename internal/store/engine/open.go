@@ -59,6 +59,7 @@ func (e *Engine) load() error {
 
 func (e *Engine) recordBoot(generateRandom func() uint64) error {
 	e.activateIndex()
+	e.loadDamagedSets()
 	e.scan.minTrackedCount = 2 + 2*e.merge.bufferWeight/int(e.files.pagesPerFile)
 	availableBytes, err := e.files.system.GetAvailableBytes()
 	if err != nil {
@@ -68,6 +69,11 @@ func (e *Engine) recordBoot(generateRandom func() uint64) error {
 	hasLostCommits := e.damage.LostCommitCount > 0
 	if e.index.bootCount == 0 || hasLostCommits {
 		e.index.incarnation = max(generateRandom(), 1)
+	}
+	if len(e.verification.slotRecords) > 0 {
+		if err := e.applyMaintenanceRecords(e.verification.slotRecords, 0); err != nil {
+			return err
+		}
 	}
 	if hasLostCommits {
 		e.index.bootCount = max(e.index.bootCount, 1)
@@ -79,9 +85,11 @@ func (e *Engine) recordBoot(generateRandom func() uint64) error {
 	if _, err := e.mutate(appendNodeRecord(nil, e.index.incarnation, e.index.bootCount+1, e.index.nodeMetadata), 0); err != nil {
 		return err
 	}
+	e.logUnreadableSetsIfPossible()
 	if err := e.storeMissingAsLost(); err != nil {
 		return err
 	}
+	e.verification = verification{}
 	// The next boot must not find the lost commits again. On a full disk, a
 	// checkpoint or a compaction that was interrupted holds the metadata reserve.
 	for hasProgressed := true; ; {

@@ -178,7 +178,12 @@ func (e *Engine) scanChunks() {
 		}
 		if s != nil {
 			if !scan.isSegmentBegun {
-				e.index.visitUnsettledPages(s, markPage)
+				// This includes the extra references: the entry that shares the page may be gone when the scan reaches its chunk.
+				for _, reference := range s.unsettled.order {
+					if node := e.index.nodes.get(reference); node.location.hasPage() {
+						markPage(node.block, node.location)
+					}
+				}
 			}
 			c = s.findNextChunk(scan.nextChunk)
 		}
@@ -188,18 +193,21 @@ func (e *Engine) scanChunks() {
 		}
 		scan.isSegmentBegun, scan.nextChunk = true, c.getEnd()
 		c.visitKnownPages(markPage)
-		if set := c.getPageSet(); set != nil && !set.current.isEmpty() {
+		if set := c.getPageSet(); set.hasReachableEntries() {
 			load.addPages(chunkReference{s, c.index}, set, set.selectEntryPages())
 		}
 	}
 	_ = e.markPagedEntries(&load) // scanFailedChunk reports an error that lasts.
 }
 
+// hasReachableEntries accepts nil.
+func (p *pageSet) hasReachableEntries() bool { return p != nil && !p.current.isEmpty() && !p.isLost() }
+
 // scanFailedChunk keeps the scan from ending without a chunk's entries, whose data compaction would then free.
 func (e *Engine) scanFailedChunk() error {
 	var load pageLoad
 	reference := popFront(&e.scan.failedChunks)
-	if set := reference.findChunk().getPageSet(); set != nil && !set.current.isEmpty() {
+	if set := reference.findChunk().getPageSet(); set.hasReachableEntries() {
 		load.addPages(reference, set, set.selectEntryPages())
 	}
 	return e.markPagedEntries(&load)
@@ -219,14 +227,14 @@ func (e *Engine) markPagedEntries(load *pageLoad) (err error) {
 	return err
 }
 
-// visitPagedEntries marks the pages of the chunk's paged entries, and counts them once.
+// visitPagedEntries marks the pages of the chunk's paged entries, and counts them once. Open or compaction has counted the moved ones.
 func (e *Engine) visitPagedEntries(c *chunk, pages *loadedPages) {
 	e.index.resolveStale(c, pages)
 	firstOwner := pages.segment.getOwner(c.getFirstBlock())
 	pages.visitEntries(&pages.set.current, pages.set.moves, func(stored entry) {
 		if file, page := e.files.resolveLocation(stored.location); file.isTracked() {
 			e.files.markFilePage(file, page, firstOwner+pageOwner(stored.offset))
-		} else if !pages.set.isCounted {
+		} else if !pages.set.isCounted && pages.set.findMove(stored.offset) == zeroLocation {
 			file.livePageCount++
 		}
 	})

@@ -79,7 +79,7 @@ func (l *pageLoad) addPages(reference chunkReference, set *pageSet, selection pa
 	if len(l.sets) == 0 || l.sets[len(l.sets)-1].set != set {
 		l.sets = append(l.sets, loadedPages{chunkReference: reference, set: set})
 	}
-	if set.isUnreadable() {
+	if set.isUnreadable() || set.isLost() {
 		selection |= set.selectEntryPages() // A chunk answers for all of its paged blocks, or for none.
 	}
 	l.sets[len(l.sets)-1].selection |= selection

@@ -19,7 +19,7 @@ type pageSet struct {
 	isContested bool
 	// isResolveQueued is set while index.resolveQueue has the chunk.
 	isResolveQueued bool
-	// isDamaged is set once a page has failed its checksum, and index.rewriteQueue has the chunk.
+	// isDamaged is set once a page has failed its checksum, and index.rewriteQueue has the chunk. It is logged.
 	isDamaged bool
 	// isCounted is set if the files' livePageCount include the entries. After Open they do not.
 	isCounted bool
@@ -57,6 +57,16 @@ func (p *pageSet) countEntryPages() int { return len(p.pages) - parityPageCount 
 
 // isUnreadable accepts nil.
 func (p *pageSet) isUnreadable() bool { return p != nil && p.failureID != 0 }
+
+// isLost reports whether more pages have lostLocation than the parity restores. No
+// read can reach the data of such a set again, so compaction need not keep it.
+func (p *pageSet) isLost() bool {
+	var lostCounts [parityPageCount]int
+	for pageIndex := 0; p.isDamaged && pageIndex < len(p.pages); pageIndex++ {
+		lostCounts[pageIndex%parityPageCount] += int(encodeBool(p.pages[pageIndex].location == lostLocation))
+	}
+	return slices.Max(lostCounts[:]) > 1
+}
 
 // findPage returns the index of the page for offset.
 func (p *pageSet) findPage(offset uint16) (pageIndex int) {

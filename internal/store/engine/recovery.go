@@ -229,6 +229,7 @@ func (e *Engine) applyCommit(commit *storedCommit) error {
 		}
 	}
 	records, formatVersion := commit.records, commit.batches[0].header.formatVersion
+	e.verification.isRequired = formatVersion == uncheckedFormatVersion
 	if commit.cursor.isStart && formatVersion >= firstPagedFormatVersion && !e.superblock.hasLostCommits {
 		records = skipToCheckpoint(records, formatVersion)
 	}

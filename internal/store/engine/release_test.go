@@ -27,8 +27,12 @@ func listReleaseWrites() []Extent {
 }
 
 func loadReleaseLog(t *testing.T) *MemoryFileSystem {
+	return loadArchivedLog(t, "testdata/format-2.zip")
+}
+
+func loadArchivedLog(t *testing.T, path string) *MemoryFileSystem {
 	t.Helper()
-	archive, err := zip.OpenReader("testdata/format-2.zip")
+	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
 	system := NewMemoryFileSystem()
@@ -112,5 +116,30 @@ func TestFormat2ConversionSurvivesACrashAtEveryOperation(t *testing.T) {
 		runUntilIdle(t, e)
 		require.Positive(t, e.index.indexPageCount)
 		requireReleaseContents(t, reopenWithoutLoss(t, system))
+	}
+}
+
+// Release 0.4.0 wrote this log, in a damageRun: a file was truncated, and after the next start a merge
+// paged a file without logging its slot. That release then reuses the file, which has live data.
+func TestFormat5WithAMissingPagedSlotIsRepairedAtTheFirstStart(t *testing.T) {
+	original := loadArchivedLog(t, "testdata/format-5-missing-paged-slot.zip")
+	for operationCount, isOpened := 0, false; !isOpened; operationCount++ {
+		r := newDamageRun(t, 0)
+		r.system, r.sequence = original.Clone(), 1<<20
+		r.system.FailAfter(operationCount)
+		_, err := Open(r.system, r.options)
+		isOpened = err == nil
+		for range 2 {
+			r.restart()
+			require.Equal(t, Damage{}, r.GetDamage())
+		}
+		for index := range r.expected {
+			blocks := make([]Block, 1)
+			r.Read(testKey, r.expected[index].block, blocks, make([]byte, pageBytes))
+			r.expected[index].version, r.expected[index].isZero = blocks[0].Version, blocks[0].State == BlockZero
+		}
+		r.requireContents()
+		r.runSteps(20)
+		r.requireContents()
 	}
 }

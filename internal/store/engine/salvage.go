@@ -102,7 +102,7 @@ func (e *Engine) canHideCommit(reader *logReader, breakAddress address) bool {
 	return file.isShort() || reader.unreadablePages[breakAddress]
 }
 
-// shortFile stands in during recovery for a file that is truncated or, with a nil
+// shortFile stands in for a file that is truncated or, with a nil
 // File, absent. Its missing pages read as zeros.
 type shortFile struct {
 	File
@@ -153,26 +153,27 @@ func (e *Engine) repairShortFiles(end logCursor) error {
 	return nil
 }
 
-func (t *fileTable) repairFile(file *logFile) (err error) {
+func (t *fileTable) repairFile(file *logFile) error {
 	short, isShort := file.File.(shortFile)
 	if !isShort {
 		return nil
 	}
 	name := formatFileName(file.slot)
-	t.slots[file.slot] = nil
 	if !file.isInUse {
-		if short.File == nil {
+		if t.slots[file.slot] = nil; short.File == nil {
 			return nil
 		}
 		return errors.Join(short.Close(), t.system.Remove(name))
 	}
-	if err := errors.Join(short.Close(), t.system.Extend(name, t.getFileBytes())); err != nil {
+	if err := t.system.Extend(name, t.getFileBytes()); err != nil {
 		return err
 	}
-	if file.File, _, err = t.system.Open(name); err == nil {
-		t.slots[file.slot] = file
+	extended, _, err := t.system.Open(name)
+	if err != nil {
+		return err
 	}
-	return err
+	file.File = extended
+	return short.Close()
 }
 
 // identifyLog takes the log id and the file size of a log without a superblock from

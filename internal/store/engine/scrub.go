@@ -38,9 +38,9 @@ type scrubProgress struct {
 	remaining        []SegmentKey
 	nextBlock        uint64
 	unsavedPageCount int
-	// metadataErrorCount and probeSlot are guarded by the engine's mutex instead.
-	metadataErrorCount uint64
-	probeSlot          int
+	// The remaining fields are guarded by the engine's mutex instead. probeCount counts the successful probes.
+	metadataErrorCount, probeCount uint64
+	probeSlot                      int
 }
 
 func (p *scrubProgress) isRunning() bool {
@@ -174,7 +174,8 @@ func (e *Engine) scrubLog(maxCount int) (step ScrubStep) {
 	return step
 }
 
-// ProbeRead reads one page, of another file each time, and returns the I/O error.
+// ProbeRead reads one page, of another file each time, and returns the I/O error. Its
+// successes are the clock by which compaction retries the files that it could not read.
 func (e *Engine) ProbeRead() error {
 	e.mutex.Lock()
 	var file *logFile
@@ -186,6 +187,11 @@ func (e *Engine) ProbeRead() error {
 	page := buffer.Get(pageBytes)
 	defer page.Release()
 	if _, err := file.ReadAt(page.Bytes, 0); !errors.Is(err, fs.ErrClosed) && !isResourceError(err) { // Maintain may have removed it.
+		if err == nil {
+			e.mutex.Lock()
+			e.scrub.probeCount++
+			e.mutex.Unlock()
+		}
 		return err
 	}
 	return nil

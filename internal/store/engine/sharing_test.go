@@ -66,6 +66,39 @@ func TestSharedPagesSurviveCompactionAndRestart(t *testing.T) {
 	}
 }
 
+func TestScanMarksASharedPageWhoseSettledVersionIsReplacedMeanwhile(t *testing.T) {
+	const chunkCount = scanStepChunkCount + 2
+	const sharedBlock = (chunkCount - 1) * ChunkBlocks
+	e := openWithOptions(t, NewMemoryFileSystem(), Options{FileBytes: 1 << 20, IndexCacheBytes: eagerCacheBytes})
+	writeSettled := func(sequence, block uint64) {
+		_, err := e.WriteSettled(testKey, newWrite(testKey, Extent{newVersion(1, sequence), block, 1, false}))
+		require.NoError(t, err)
+	}
+	for chunkIndex := range uint64(chunkCount - 1) {
+		writeSettled(1, chunkIndex*ChunkBlocks)
+	}
+	runUntilIdle(t, e)
+	writeSettled(1, sharedBlock)
+	s := e.getSegment(testKey)
+	shared := *s.findChunk(chunkCount - 1).findEntry(0)
+	shared.version = newVersion(2, 1)
+	e.index.sharePage(shared.location)
+	e.index.putUnsettled(s, sharedBlock, shared)
+	file, page := e.files.resolveLocation(shared.location)
+	e.files.untrackFile(file)
+	e.files.trackFile(file)
+
+	e.mutex.Lock()
+	e.scanChunks()
+	e.mutex.Unlock()
+	require.Less(t, e.scan.nextChunk, uint64(chunkCount))
+	writeSettled(2, sharedBlock)
+	e.mutex.Lock()
+	e.scanChunks()
+	e.mutex.Unlock()
+	require.Equal(t, s.getOwner(sharedBlock), file.getOwner(page))
+}
+
 func TestRewriteWithOnlyAnEqualChecksumSharesNoPage(t *testing.T) {
 	l := newFullLog(t)
 	write := newWrite(recoveredKey, Extent{newVersion(1, 1), 0, 1, false})

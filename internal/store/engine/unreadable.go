@@ -23,6 +23,8 @@ type unreadableSets struct {
 	// chunks may include periods that have ended.
 	chunks        []UnreadableChunk
 	lastFailureID uint32
+	// unlogged has the chunks whose failure a restart would forget.
+	unlogged []chunkReference
 }
 
 // recordLoadResult follows a load whose result depended only on the disk.
@@ -49,7 +51,46 @@ func (e *Engine) recordLoadResult(pages *loadedPages) {
 		e.unreadable.lastFailureID = max(e.unreadable.lastFailureID+1, 1)
 		set.failureID = e.unreadable.lastFailureID
 		e.unreadable.chunks = append(e.unreadable.chunks, UnreadableChunk{pages.segment.key.getRoot(), pages.index, set.failureID, pages.segment.key})
+		e.unreadable.unlogged = append(e.unreadable.unlogged, pages.chunkReference)
 	}
+}
+
+// logUnreadableSets logs pageSet.isDamaged, so that the next start loads the set and reports its failure again.
+func (e *Engine) logUnreadableSets() (hasProgressed bool, err error) {
+	for queue := &e.unreadable.unlogged; len(*queue) > 0; popFront(queue) {
+		reference := (*queue)[0]
+		if c := reference.findChunk(); !reference.segment.isDeleted && c.getPageSet().isUnreadable() {
+			if err := e.reserveSpace(0, chunkImageBytes+c.detail.getImageBytes(), e.getMetadataReserve()); err != nil {
+				return hasProgressed, err
+			}
+			e.appendMaintenanceRecords(appendChunkRecord(e.record[:0], recordChunkUpdate, reference.segment.key, c))
+			hasProgressed = true
+		}
+	}
+	return hasProgressed, nil
+}
+
+// logUnreadableSetsIfPossible takes the mutex. Without space, the sets are left to Maintain or to the next checkpoint.
+func (e *Engine) logUnreadableSetsIfPossible() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	_, _ = e.logUnreadableSets()
+}
+
+// loadDamagedSets follows activateIndex, so that ListUnreadableChunks is complete when Open returns.
+func (e *Engine) loadDamagedSets() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for references := range slices.Chunk(slices.Clone(e.index.rewriteQueue), scanStepChunkCount) {
+		var load pageLoad
+		for _, reference := range references {
+			set := reference.findChunk().getPageSet()
+			load.addPages(reference, set, set.selectEntryPages())
+		}
+		e.loadPages(&load, e.finishInParallel)
+		load.data.Release()
+	}
+	e.index.rewriteQueue = slices.DeleteFunc(e.index.rewriteQueue, func(reference chunkReference) bool { return reference.findChunk().getPageSet().isUnreadable() })
 }
 
 // findUnreadableSet returns nil if the period has ended.

@@ -6,13 +6,24 @@ import (
 
 // This file has the part of recovery that checks the replayed index against damaged files.
 
-// rebuildFileTable reads the index pages only if something is damaged.
+// verification connects the replay, verifyIndex and recordBoot.
+type verification struct {
+	// isRequired is set if the last commit has uncheckedFormatVersion.
+	isRequired bool
+	// slotRecords has the differences between the replayed index.pagedSlots and the verified one. The boot's first
+	// commit logs them: a merge logs only the bits that memory lacks, and a resumed checkpoint starts with the replayed ones.
+	slotRecords []byte
+	// missingIndexPages are on the missing pages of short files.
+	missingIndexPages []missingVersion
+}
+
+// rebuildFileTable reads the index pages only if something is damaged, or may be.
 func (e *Engine) rebuildFileTable(reader *logReader, end logCursor) {
 	if end.address != lostAddress {
 		head := e.files.slots[end.slot]
 		head.lastCommit, head.durablePageCount = end.commit, end.page
 	}
-	if e.damage.LostCommitCount > 0 || !e.claimKnownPages() {
+	if e.damage.LostCommitCount > 0 || e.verification.isRequired || !e.claimKnownPages() {
 		e.verifyIndex(reader, end.commit)
 		e.claimKnownPages()
 	}
@@ -61,7 +72,7 @@ func (e *Engine) verifyIndex(reader *logReader, endCommit uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	v := indexVerifier{Engine: e, reader: reader, decisions: map[sharedPage]bool{}}
-	previousSlots := e.index.pagedSlots
+	replayedSlots := e.index.pagedSlots
 	// claimed has one bit for each page of a slot.
 	claimed, isUndecided := map[uint32][]byte{}, map[location]bool{}
 	v.filterReferences(func(s *segment, block uint64, stored entry, kind referenceKind) bool {
@@ -79,8 +90,12 @@ func (e *Engine) verifyIndex(reader *logReader, endCommit uint64) {
 			isUndecided[stored.location] = true
 		}
 		pages[page/8] |= 1 << (page % 8)
-		if short, isShort := file.File.(shortFile); isShort && page >= short.pageCount && kind != referenceIndexPage {
-			e.scrub.missingBlocks = append(e.scrub.missingBlocks, missingVersion{blockAddress{s.key, block}, stored, kind == referencePaged})
+		if short, isShort := file.File.(shortFile); isShort && page >= short.pageCount {
+			missing := &e.scrub.missingBlocks
+			if kind == referenceIndexPage {
+				missing = &e.verification.missingIndexPages
+			}
+			*missing = append(*missing, missingVersion{blockAddress{s.key, block}, stored, kind == referencePaged})
 		}
 		return true
 	})
@@ -99,8 +114,22 @@ func (e *Engine) verifyIndex(reader *logReader, endCommit uint64) {
 	}
 	if e.damage.LostCommitCount > 0 {
 		v.dropFailedSets()
-	} else if len(v.failedChunks) > 0 {
-		e.index.pagedSlots = previousSlots
+	}
+	v.reconcilePagedSlots(replayedSlots)
+}
+
+// reconcilePagedSlots fills verification.slotRecords. While any index pages are unreadable it
+// keeps every replayed bit, since only those pages name the files that they refer to.
+func (v *indexVerifier) reconcilePagedSlots(replayed slotSet) {
+	verified := &v.index.pagedSlots
+	for slot := range uint32(8 * max(len(replayed), len(*verified))) {
+		switch isPaged := verified.hasSlot(slot); {
+		case isPaged == replayed.hasSlot(slot):
+		case !isPaged && len(v.failedChunks) > 0:
+			verified.setSlot(slot, true)
+		default:
+			v.verification.slotRecords = appendPagedSlotRecord(v.verification.slotRecords, slot, isPaged)
+		}
 	}
 }
 
@@ -114,6 +143,7 @@ func (v *indexVerifier) dropFailedSets() {
 		c.detail.paged = nil
 		x.endChange(s, c)
 	}
+	v.failedChunks = nil
 }
 
 // filterReferences also recomputes index.pagedSlots.
@@ -198,7 +228,7 @@ func (v *indexVerifier) filterPaged(load *pageLoad, isKept referenceFilter) {
 		for offset := range pages.set.current.iterateOffsets() {
 			if stored := pages.getEntry(offset); v.isDropped(s, c.getBlock(offset), stored, referencePaged, isKept) {
 				x.dropPaged(s, c, offset)
-			} else {
+			} else if pages.set.findMove(offset) == zeroLocation {
 				x.pagedSlots.setSlot(v.files.getSlot(stored.location), true)
 			}
 		}
