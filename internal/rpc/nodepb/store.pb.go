@@ -414,7 +414,9 @@ type StoreHeartbeat struct {
 	// The replicas whose snapshots have changed since the previous message. After each AdmitStore, all that have any.
 	Snapshots []*SnapshotReport `protobuf:"bytes,60,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// Every task that runs, and those that have ended since the previous message.
-	Tasks         []*TaskReport `protobuf:"bytes,61,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Tasks []*TaskReport `protobuf:"bytes,61,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// The longest time for which an open connection from a host has received nothing. An idle one receives a ping every 5 s.
+	HostSilenceNs uint64 `protobuf:"varint,70,opt,name=host_silence_ns,json=hostSilenceNs,proto3" json:"host_silence_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,13 @@ func (x *StoreHeartbeat) GetTasks() []*TaskReport {
 		return x.Tasks
 	}
 	return nil
+}
+
+func (x *StoreHeartbeat) GetHostSilenceNs() uint64 {
+	if x != nil {
+		return x.HostSilenceNs
+	}
+	return 0
 }
 
 // SnapshotReport has the snapshots whose cut one replica has.
@@ -1029,8 +1038,14 @@ type SegmentReport struct {
 	// The slot, as a bit mask, of the voter that the learner waits for because the other two have
 	// no intact copy of a block. OwnerRelease.abandoned_incarnations ends that.
 	AwaitedVoters uint32 `protobuf:"varint,25,opt,name=awaited_voters,json=awaitedVoters,proto3" json:"awaited_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replica cannot read the index pages of some chunk, so it refuses that chunk's reads and copies.
+	HasUnreadableChunks bool `protobuf:"varint,50,opt,name=has_unreadable_chunks,json=hasUnreadableChunks,proto3" json:"has_unreadable_chunks,omitempty"`
+	// Only from a voter of a joint configuration: the grant of an owner that has sent it a request recently, or zero.
+	ActiveGrantNumber uint32 `protobuf:"varint,51,opt,name=active_grant_number,json=activeGrantNumber,proto3" json:"active_grant_number,omitempty"`
+	// The learner has had no request from an owner since it joined or restarted.
+	IsAwaitingOwner bool `protobuf:"varint,52,opt,name=is_awaiting_owner,json=isAwaitingOwner,proto3" json:"is_awaiting_owner,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SegmentReport) Reset() {
@@ -1222,6 +1237,27 @@ func (x *SegmentReport) GetAwaitedVoters() uint32 {
 		return x.AwaitedVoters
 	}
 	return 0
+}
+
+func (x *SegmentReport) GetHasUnreadableChunks() bool {
+	if x != nil {
+		return x.HasUnreadableChunks
+	}
+	return false
+}
+
+func (x *SegmentReport) GetActiveGrantNumber() uint32 {
+	if x != nil {
+		return x.ActiveGrantNumber
+	}
+	return 0
+}
+
+func (x *SegmentReport) GetIsAwaitingOwner() bool {
+	if x != nil {
+		return x.IsAwaitingOwner
+	}
+	return false
 }
 
 type SegmentDescription struct {
@@ -2528,7 +2564,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x0fsteady_segments\x180 \x03(\x06R\x0esteadySegments\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xbb\x04\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xe3\x04\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -2548,7 +2584,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeers\x12:\n" +
 	"\tsnapshots\x18< \x03(\v2\x1c.drainless.v1.SnapshotReportR\tsnapshots\x12.\n" +
-	"\x05tasks\x18= \x03(\v2\x18.drainless.v1.TaskReportR\x05tasksB\r\n" +
+	"\x05tasks\x18= \x03(\v2\x18.drainless.v1.TaskReportR\x05tasks\x12&\n" +
+	"\x0fhost_silence_ns\x18F \x01(\x04R\rhostSilenceNsB\r\n" +
 	"\v_live_bytes\"\xc6\x01\n" +
 	"\x0eSnapshotReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
@@ -2584,7 +2621,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"data_bytes\x18\a \x01(\x04R\tdataBytes\"M\n" +
 	"\x0fDeleteSnapshots\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12!\n" +
-	"\fsnapshot_ids\x18\x02 \x03(\x06R\vsnapshotIds\"\xd2\a\n" +
+	"\fsnapshot_ids\x18\x02 \x03(\x06R\vsnapshotIds\"\xe2\b\n" +
 	"\rSegmentReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -2610,7 +2647,10 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x13unreachable_members\x18\x17 \x01(\rR\x12unreachableMembers\x127\n" +
 	"\x18is_unreachable_from_host\x18\x18 \x01(\bR\x15isUnreachableFromHost\x120\n" +
 	"\x14members_without_host\x18  \x01(\rR\x12membersWithoutHost\x12%\n" +
-	"\x0eawaited_voters\x18\x19 \x01(\rR\rawaitedVoters\"\xf4\x02\n" +
+	"\x0eawaited_voters\x18\x19 \x01(\rR\rawaitedVoters\x122\n" +
+	"\x15has_unreadable_chunks\x182 \x01(\bR\x13hasUnreadableChunks\x12.\n" +
+	"\x13active_grant_number\x183 \x01(\rR\x11activeGrantNumber\x12*\n" +
+	"\x11is_awaiting_owner\x184 \x01(\bR\x0fisAwaitingOwner\"\xf4\x02\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +

@@ -41,6 +41,10 @@ type Version struct {
 	Sequence uint64
 }
 
+// LostVersion is that of a zero range whose blocks had no surviving replica at a recovery. A read of such a block fails.
+// No grant has the number zero, so every write is higher.
+var LostVersion = Version{Epoch: NewEpoch(0, 1), Sequence: 1}
+
 // Compare returns -1, 0 or 1 when v is lower than, equal to or higher than other.
 func (v Version) Compare(other Version) int {
 	if v.Epoch != other.Epoch {
