@@ -35,6 +35,9 @@ type Host struct {
 	AddedMetrics *apiv1.AttemptMetrics
 	// EditResult, if set, changes the result of each attempt from the host.
 	EditResult func(*apiv1.AttemptResult)
+	// EditMessage, if set, changes each message to the controller, and OnCommand sees each command first.
+	EditMessage func(*nodepb.HostMessage)
+	OnCommand   func(*nodepb.HostCommand)
 	// HandoffPort is that of the address in its next Hello. Messages go by name.
 	HandoffPort int
 	// IsIsolated drops every message to and from other hosts.
@@ -211,14 +214,20 @@ func (h *Host) Connect(link *Link[nodepb.HostMessage]) {
 	for _, report := range hello.Copies {
 		h.addMachineToReport(report)
 	}
-	link.Send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
+	h.send(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
 	if h.watchedAgent == h.agent {
 		h.ReplaceQEMU(h.QEMU)
 	}
 }
 
+// Send is for a message that the simulated agent does not send by itself.
+func (h *Host) Send(message *nodepb.HostMessage) { h.send(message) }
+
 func (h *Host) send(message *nodepb.HostMessage) {
 	if h.link != nil {
+		if h.EditMessage != nil {
+			h.EditMessage(message)
+		}
 		h.link.Send(message)
 	}
 }
@@ -227,6 +236,9 @@ func (h *Host) send(message *nodepb.HostMessage) {
 func (h *Host) HandleCommand(link *Link[nodepb.HostMessage], command *nodepb.HostCommand) {
 	if h.link != link {
 		return
+	}
+	if h.OnCommand != nil {
+		h.OnCommand(command)
 	}
 	reply := handoff.NewReplySender(command, func(message *nodepb.HostMessage) {
 		if h.link == link {
