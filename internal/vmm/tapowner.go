@@ -8,11 +8,11 @@ import (
 
 // Disks are the devices of an instance whose VMM the agent does not control.
 type Disks interface {
-	// EnableSaves is for a VMM that can end with its guest in a saved image.
-	EnableSaves()
-	// ImportSavedStates follows EnableSaves, with the disks' states from that end. onOutdated runs before
-	// the reply to a start whose rings are those of another image.
-	ImportSavedStates(states [][]byte, onOutdated func()) error
+	// EnableSaves is for a VMM that can end with its guest in a saved image. onOutdated runs before
+	// the reply to a start whose rings are not those of ImportSavedStates, also of an earlier agent's.
+	EnableSaves(onOutdated func())
+	// ImportSavedStates takes the disks' states from that end.
+	ImportSavedStates(states [][]byte) error
 	// SetConnectionCheck calls isInert for each new connection. One for which it returns true starts no device.
 	SetConnectionCheck(isInert func() bool)
 	// CheckStopped returns an error if a device runs.

@@ -6,9 +6,9 @@ import (
 )
 
 // EnableSaves implements vmm.Disks.
-func (s *Set) EnableSaves() {
+func (s *Set) EnableSaves(onOutdated func()) {
 	for _, v := range s.listBlockVolumes() {
-		v.device.EnableSaves()
+		v.device.EnableSaves(onOutdated)
 	}
 }
 
@@ -21,13 +21,13 @@ func (s *Set) ExportSavedStates() (states [][]byte) {
 }
 
 // ImportSavedStates implements vmm.Disks.
-func (s *Set) ImportSavedStates(states [][]byte, onOutdated func()) error {
+func (s *Set) ImportSavedStates(states [][]byte) error {
 	volumes := s.listBlockVolumes()
 	if len(states) != len(volumes) {
 		return fmt.Errorf("the VM was saved with %d disks, and has %d", len(states), len(volumes))
 	}
 	for index, v := range volumes {
-		if err := v.device.ImportSavedState(states[index], onOutdated); err != nil {
+		if err := v.device.ImportSavedState(states[index]); err != nil {
 			return fmt.Errorf("restore disk %s: %w", v.spec.Name, err)
 		}
 	}

@@ -13,26 +13,28 @@ import (
 
 const (
 	ringChecksumBytes = 4
-	// noRingChecksum is for a queue that no front end has stopped, as after a crash of the agent.
+	// noRingChecksum is for a queue that no front end has stopped while an agent served it.
 	noRingChecksum = 0
 )
 
 // ErrOutdatedImage reports rings that are not those of the imported saved state.
 var ErrOutdatedImage = errors.New("the restored image is not the one that was saved last")
 
-// savedImage is guarded by Device.mutex.
+// savedImage is guarded by Device.mutex. The log has the checksums, so that they outlast the agent.
 type savedImage struct {
-	// ringChecksums is nil until EnableSaves. It is indexed by queue, and describes a stopped device.
-	ringChecksums []uint32
-	// onOutdated is not nil from ImportSavedState until the next start.
+	// onOutdated is nil until EnableSaves.
 	onOutdated func()
+	isOutdated bool
 }
 
-// EnableSaves makes SuspendForFrontEnd record the checksums of the rings.
-func (d *Device) EnableSaves() {
+// EnableSaves makes SuspendForFrontEnd record the checksums of the rings. onOutdated
+// follows each start that returns ErrOutdatedImage, also one that has preceded this call.
+func (d *Device) EnableSaves(onOutdated func()) {
 	d.mutex.Lock()
 	defer d.unlock()
-	d.image.ringChecksums = make([]uint32, d.config.QueueCount)
+	if d.image.onOutdated = onOutdated; d.image.isOutdated {
+		d.callbacks = append(d.callbacks, onOutdated)
+	}
 }
 
 // SuspendForFrontEnd is Suspend for a front end that is connected, and may save its guest afterwards.
@@ -40,37 +42,35 @@ func (d *Device) SuspendForFrontEnd() {
 	r := d.current.Load()
 	d.closeGateAndLock()
 	defer d.unlock()
-	if r != nil && d.image.ringChecksums != nil {
+	if r != nil && d.image.onOutdated != nil {
 		for _, q := range r.queues {
-			d.image.ringChecksums[q.index] = q.ring.GetChecksum()
+			q.log.SetRingChecksum(q.ring.GetChecksum())
 		}
 	}
 }
 
 // ExportSavedState suspends the device.
-func (d *Device) ExportSavedState() []byte {
+func (d *Device) ExportSavedState() (state []byte) {
 	d.closeGateAndLock()
 	defer d.unlock()
-	state := make([]byte, ringChecksumBytes*d.config.QueueCount)
-	for index, checksum := range d.image.ringChecksums {
-		binary.LittleEndian.PutUint32(state[ringChecksumBytes*index:], checksum)
+	for index := range d.config.QueueCount {
+		state = binary.LittleEndian.AppendUint32(state, d.log.GetQueue(index).GetRingChecksum())
 	}
 	return append(state, d.log.Export()...)
 }
 
-// ImportSavedState follows EnableSaves, and precedes the first start. If that start has other
-// rings than the state, it calls onOutdated and then returns ErrOutdatedImage.
-func (d *Device) ImportSavedState(state []byte, onOutdated func()) error {
+// ImportSavedState precedes the first start. If that start has other rings than the state, it returns ErrOutdatedImage.
+func (d *Device) ImportSavedState(state []byte) error {
 	logOffset := min(len(state), ringChecksumBytes*d.config.QueueCount)
 	if err := d.ImportLog(state[logOffset:]); err != nil {
 		return err
 	}
 	d.mutex.Lock()
 	defer d.unlock()
-	d.image.onOutdated = onOutdated
-	for index := range d.image.ringChecksums {
-		d.image.ringChecksums[index] = binary.LittleEndian.Uint32(state[ringChecksumBytes*index:])
+	for index := range d.config.QueueCount {
+		d.log.GetQueue(index).SetRingChecksum(binary.LittleEndian.Uint32(state[ringChecksumBytes*index:]))
 	}
+	d.log.SetRestorePending(true)
 	return nil
 }
 
@@ -78,14 +78,19 @@ func (d *Device) ImportSavedState(state []byte, onOutdated func()) error {
 func (d *Device) checkRestoredRings(queues []*queue, configs []QueueConfig) error {
 	d.mutex.Lock()
 	defer d.unlock()
-	if d.image.onOutdated != nil && !areUnused(queues, configs) {
+	if d.log.IsRestorePending() && !areUnused(queues, configs) {
 		if err := d.compareSavedRings(queues); err != nil {
-			d.callbacks = append(d.callbacks, d.image.onOutdated)
+			if d.image.isOutdated = true; d.image.onOutdated != nil {
+				d.callbacks = append(d.callbacks, d.image.onOutdated)
+			}
 			return fmt.Errorf("%w: %w", ErrOutdatedImage, err)
 		}
 	}
-	d.image.onOutdated = nil
-	clear(d.image.ringChecksums)
+	d.log.SetRestorePending(false)
+	// A checksum that outlasted the start would match the older image.
+	for index := range d.config.QueueCount {
+		d.log.GetQueue(index).SetRingChecksum(noRingChecksum)
+	}
 	return nil
 }
 
@@ -94,7 +99,7 @@ func (d *Device) compareSavedRings(queues []*queue) error {
 		if q.ring.GetUsedIndex() != 0 && (d.log.IsAbandoned() || !q.log.IsInitialized()) {
 			return fmt.Errorf("queue %d has completed requests, expected an unused one", q.index)
 		}
-		if actual, expected := q.ring.GetChecksum(), d.image.ringChecksums[q.index]; expected != noRingChecksum && actual != expected {
+		if actual, expected := q.ring.GetChecksum(), q.log.GetRingChecksum(); expected != noRingChecksum && actual != expected {
 			return fmt.Errorf("queue %d has the checksum %#x, expected %#x", q.index, actual, expected)
 		}
 	}

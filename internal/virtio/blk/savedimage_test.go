@@ -13,8 +13,14 @@ import (
 // saveKinds return the saved state of the device.
 var saveKinds = map[string]func(*fixture) []byte{
 	"after a stop": func(f *fixture) []byte {
-		f.device.EnableSaves()
+		f.device.EnableSaves(func() {})
 		f.device.SuspendForFrontEnd()
+		return f.device.ExportSavedState()
+	},
+	"after a stop and a crash of the agent": func(f *fixture) []byte {
+		f.device.EnableSaves(func() {})
+		f.device.SuspendForFrontEnd()
+		f.createDevice()
 		return f.device.ExportSavedState()
 	},
 	"after a crash of the agent": func(f *fixture) []byte {
@@ -26,8 +32,8 @@ var saveKinds = map[string]func(*fixture) []byte{
 // restoreGuest starts a new device with state, and counts its calls of onOutdated.
 func (f *fixture) restoreGuest(state []byte) (outdatedCount int, err error) {
 	f.createDeviceWithEmptyLog()
-	f.device.EnableSaves()
-	require.NoError(f.t, f.device.ImportSavedState(state, func() { outdatedCount++ }))
+	f.device.EnableSaves(func() { outdatedCount++ })
+	require.NoError(f.t, f.device.ImportSavedState(state))
 	err = f.device.Start(f.getStartConfig())
 	return outdatedCount, err
 }
@@ -78,10 +84,35 @@ func TestARestoreRefusesOlderMemory(t *testing.T) {
 }
 
 func TestARestoreRefusesAnotherBootWithTheSameRingPositions(t *testing.T) {
+	for _, name := range []string{"after a stop", "after a stop and a crash of the agent"} {
+		older, latest := newFixture(t), newFixture(t)
+		older.runRequest(blktest.NewRead(0, 0, blockBytes))
+		latest.runRequest(blktest.NewWrite(0, 0, fillBytes(2*blockBytes, 1)))
+		older.requireOutdated(saveKinds[name](latest))
+	}
+}
+
+func TestRingChecksumsEndWithTheNextStart(t *testing.T) {
+	f := newFixture(t)
+	f.runRequest(blktest.NewRead(0, 0, blockBytes))
+	saveKinds["after a stop"](f)
+	f.startDevice()
+	f.runRequest(blktest.NewRead(0, 0, blockBytes))
+	_, err := f.restoreGuest(saveKinds["after a crash of the agent"](f))
+	require.NoError(t, err)
+}
+
+func TestTheNextAgentChecksTheRingsOfAPausedRestore(t *testing.T) {
 	older, latest := newFixture(t), newFixture(t)
 	older.runRequest(blktest.NewRead(0, 0, blockBytes))
 	latest.runRequest(blktest.NewWrite(0, 0, fillBytes(2*blockBytes, 1)))
-	older.requireOutdated(saveKinds["after a stop"](latest))
+	older.createDeviceWithEmptyLog()
+	require.NoError(t, older.device.ImportSavedState(saveKinds["after a stop"](latest)))
+	older.createDevice()
+	require.ErrorIs(t, older.device.Start(older.getStartConfig()), blk.ErrOutdatedImage)
+	var outdatedCount int
+	older.device.EnableSaves(func() { outdatedCount++ })
+	require.Equal(t, 1, outdatedCount)
 }
 
 func TestARestoreRefusesUsedRingsForAGuestWithoutADriver(t *testing.T) {
@@ -104,6 +135,6 @@ func TestATruncatedSavedStateIsRefused(t *testing.T) {
 	f := newFixture(t)
 	state := saveKinds["after a stop"](f)
 	for length := range state {
-		require.Error(t, f.device.ImportSavedState(state[:length], func() {}), length)
+		require.Error(t, f.device.ImportSavedState(state[:length]), length)
 	}
 }

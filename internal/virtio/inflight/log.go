@@ -50,6 +50,8 @@ type logHeader struct {
 	queueCount uint16
 	queueSize  uint16
 	flags      atomic.Uint32
+
+	isRestorePending atomic.Bool
 }
 
 // ErrIncompleteImport reports a log whose Import was interrupted.

@@ -34,7 +34,8 @@ type entry struct {
 type queueTrailer struct {
 	descriptorAddress uint64
 	// batchLength is non-zero from BeginBatch to EndBatch.
-	batchLength atomic.Uint32
+	batchLength  atomic.Uint32
+	ringChecksum atomic.Uint32
 }
 
 func packUint16s(low, high uint16) uint32 { return uint32(low) | uint32(high)<<16 }

@@ -10,15 +10,13 @@ import (
 
 func TestAStopRecordsItsTimeAndTheRingsAndWaitsForNoRequest(t *testing.T) {
 	vm, host, storage := newRunningVM(t)
-	host.device.EnableSaves()
+	host.device.EnableSaves(func() {})
 	vm.submitWrite(0, 0, 1)
 	waitForOperations(t, storage, 1)
 	vm.stopQueues()
 	require.Equal(t, 1, host.device.GetPendingCount())
 	require.False(t, host.device.GetStopTime().IsZero())
-	stoppedState := host.device.ExportSavedState()
-	host.device.EnableSaves()
-	require.False(t, slices.Equal(stoppedState, host.device.ExportSavedState()), "the state has the checksums of the stop")
+	require.False(t, slices.Equal(make([]byte, 4), host.device.ExportSavedState()[:4]), "the state has the checksums of the stop")
 }
 
 func TestAnInertConnectionStartsNoDevice(t *testing.T) {

@@ -61,7 +61,7 @@ func (d *Driver) newInstance(config vmm.Config, saved savedState) *instance {
 		maintenanceRequests: make(chan struct{}, 1), exited: make(chan struct{}),
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
-	config.Disks.EnableSaves()
+	config.Disks.EnableSaves(i.rejectImage)
 	go i.runMaintenance()
 	go i.watchPauses()
 	return i

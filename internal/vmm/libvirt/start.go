@@ -138,7 +138,7 @@ func (i *instance) claimForDomain(domain *domainxml.Domain, start *pendingStart)
 	if err = cmp.Or(err, domain.CheckSpec(i.config.Spec)); err == nil && imageID != 0 {
 		var states [][]byte
 		i.driver.read(func() { states = start.answer.SavedDiskStates })
-		err = i.config.Disks.ImportSavedStates(states, i.rejectImage)
+		err = i.config.Disks.ImportSavedStates(states)
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,15 @@
+package inflight
+
+// These values let the next agent save and restore a guest. Export, Import and Clear leave them unchanged.
+
+// GetRingChecksum returns the argument of the last SetRingChecksum, or zero.
+func (q *Queue) GetRingChecksum() uint32 { return q.trailer.ringChecksum.Load() }
+
+// SetRingChecksum records the checksum of the stopped ring.
+func (q *Queue) SetRingChecksum(checksum uint32) { q.trailer.ringChecksum.Store(checksum) }
+
+// IsRestorePending returns the argument of the last SetRestorePending, or false.
+func (l *Log) IsRestorePending() bool { return l.header.isRestorePending.Load() }
+
+// SetRestorePending records whether the log is that of a saved image whose rings no start has checked.
+func (l *Log) SetRestorePending(isPending bool) { l.header.isRestorePending.Store(isPending) }
