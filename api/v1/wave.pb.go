@@ -32,7 +32,7 @@ const (
 	WaveState_WAVE_STATE_PAUSED WaveState = 2
 	// Paused by an exhausted budget, a lost or stalled VM, or a failed stage.
 	WaveState_WAVE_STATE_HALTED WaveState = 3
-	// No host remains. It is a success only if all are done and lost_vm_count is zero.
+	// No host remains. It is a success only if Wave.problems is empty.
 	WaveState_WAVE_STATE_FINISHED WaveState = 4
 	WaveState_WAVE_STATE_ABORTED  WaveState = 5
 )
@@ -390,8 +390,12 @@ type Drain struct {
 	UnverifiedNetworkCount uint32 `protobuf:"varint,81,opt,name=unverified_network_count,json=unverifiedNetworkCount,proto3" json:"unverified_network_count,omitempty"`
 	// Completed migrations after which the guest's frames did not reach the destination.
 	BrokenNetworkCount uint32 `protobuf:"varint,82,opt,name=broken_network_count,json=brokenNetworkCount,proto3" json:"broken_network_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Up to 20 of the VMs and hosts that it has left harmed or out of service. Once it has ended, the list no longer changes.
+	Unresolved []*DrainBlocker `protobuf:"bytes,19,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
+	// Why it has not succeeded, or cannot succeed. It is a success if it has ended and this is empty. A wave has its own list instead.
+	Problems      []string `protobuf:"bytes,20,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Drain) Reset() {
@@ -569,6 +573,20 @@ func (x *Drain) GetBrokenNetworkCount() uint32 {
 		return x.BrokenNetworkCount
 	}
 	return 0
+}
+
+func (x *Drain) GetUnresolved() []*DrainBlocker {
+	if x != nil {
+		return x.Unresolved
+	}
+	return nil
+}
+
+func (x *Drain) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
 }
 
 type DrainBlocker struct {
@@ -1293,8 +1311,12 @@ type Wave struct {
 	SuspectHosts []string `protobuf:"bytes,19,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
 	// Attempts that counted against the I/O stall budget.
 	LongIoStallCount uint32 `protobuf:"varint,30,opt,name=long_io_stall_count,json=longIoStallCount,proto3" json:"long_io_stall_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Why it has not succeeded, or cannot succeed without an operator. It is a success if it has finished and this is empty.
+	Problems []string `protobuf:"bytes,20,rep,name=problems,proto3" json:"problems,omitempty"`
+	// No host of its rollout has run a migrated VM for the health period.
+	IsUnproven    bool `protobuf:"varint,21,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wave) Reset() {
@@ -1465,6 +1487,20 @@ func (x *Wave) GetLongIoStallCount() uint32 {
 		return x.LongIoStallCount
 	}
 	return 0
+}
+
+func (x *Wave) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *Wave) GetIsUnproven() bool {
+	if x != nil {
+		return x.IsUnproven
+	}
+	return false
 }
 
 type WaveStage struct {
@@ -2173,8 +2209,10 @@ type AcknowledgePatchRequest struct {
 	// The patch may have ordered a reboot as it ended, so only a boot that begins after this call
 	// counts, and no other patch starts until then. A later call without it withdraws that.
 	MayHaveOrderedReboot bool `protobuf:"varint,6,opt,name=may_have_ordered_reboot,json=mayHaveOrderedReboot,proto3" json:"may_have_ordered_reboot,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// No reboot is ordered, and none will be, so the host no longer waits for one.
+	IsRebootCancelled bool `protobuf:"varint,7,opt,name=is_reboot_cancelled,json=isRebootCancelled,proto3" json:"is_reboot_cancelled,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AcknowledgePatchRequest) Reset() {
@@ -2245,6 +2283,13 @@ func (x *AcknowledgePatchRequest) GetClaimId() uint64 {
 func (x *AcknowledgePatchRequest) GetMayHaveOrderedReboot() bool {
 	if x != nil {
 		return x.MayHaveOrderedReboot
+	}
+	return false
+}
+
+func (x *AcknowledgePatchRequest) GetIsRebootCancelled() bool {
+	if x != nil {
+		return x.IsRebootCancelled
 	}
 	return false
 }
@@ -2489,7 +2534,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x126\n" +
 	"\aoptions\x18\x03 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12 \n" +
 	"\vconcurrency\x18\x04 \x01(\rR\vconcurrency\x12\"\n" +
-	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\"\xe9\x06\n" +
+	"\fsynchronized\x18\x05 \x01(\bR\fsynchronized\"\xc1\a\n" +
 	"\x05Drain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
 	"\aoptions\x18\x02 \x01(\v2\x1c.drainless.v1.HandoffOptionsR\aoptions\x12 \n" +
@@ -2514,7 +2559,11 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\blost_vms\x18\x12 \x03(\v2\x14.drainless.v1.LostVmR\alostVms\x12.\n" +
 	"\x13dropped_frame_count\x18P \x01(\x04R\x11droppedFrameCount\x128\n" +
 	"\x18unverified_network_count\x18Q \x01(\rR\x16unverifiedNetworkCount\x120\n" +
-	"\x14broken_network_count\x18R \x01(\rR\x12brokenNetworkCount\"z\n" +
+	"\x14broken_network_count\x18R \x01(\rR\x12brokenNetworkCount\x12:\n" +
+	"\n" +
+	"unresolved\x18\x13 \x03(\v2\x1a.drainless.v1.DrainBlockerR\n" +
+	"unresolved\x12\x1a\n" +
+	"\bproblems\x18\x14 \x03(\tR\bproblems\"z\n" +
 	"\fDrainBlocker\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
 	"\avm_name\x18\x02 \x01(\tR\x06vmName\x12\x16\n" +
@@ -2587,7 +2636,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x15host_bytes_per_second\x18x \x01(\x04R\x12hostBytesPerSecond\x12,\n" +
 	"\x12throttled_vm_count\x18y \x01(\rR\x10throttledVmCount\x12,\n" +
 	"\x12throttled_vm_names\x18z \x03(\tR\x10throttledVmNames\x12.\n" +
-	"\x13unmeasured_vm_count\x18{ \x01(\rR\x11unmeasuredVmCount\"\x91\x06\n" +
+	"\x13unmeasured_vm_count\x18{ \x01(\rR\x11unmeasuredVmCount\"\xce\x06\n" +
 	"\x04Wave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.drainless.v1.WaveStateR\x05state\x12\x16\n" +
@@ -2611,7 +2660,10 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x17untouched_lost_vm_count\x18\x11 \x01(\rR\x14untouchedLostVmCount\x12/\n" +
 	"\blost_vms\x18\x12 \x03(\v2\x14.drainless.v1.LostVmR\alostVms\x12#\n" +
 	"\rsuspect_hosts\x18\x13 \x03(\tR\fsuspectHosts\x12-\n" +
-	"\x13long_io_stall_count\x18\x1e \x01(\rR\x10longIoStallCount\"\x98\x01\n" +
+	"\x13long_io_stall_count\x18\x1e \x01(\rR\x10longIoStallCount\x12\x1a\n" +
+	"\bproblems\x18\x14 \x03(\tR\bproblems\x12\x1f\n" +
+	"\vis_unproven\x18\x15 \x01(\bR\n" +
+	"isUnproven\"\x98\x01\n" +
 	"\tWaveStage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
@@ -2662,7 +2714,7 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\rrunning_names\x18\x05 \x03(\tR\frunningNames\"K\n" +
 	"\x16ClaimWaveHostsResponse\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1b\n" +
-	"\tis_paused\x18\x02 \x01(\bR\bisPaused\"\xca\x01\n" +
+	"\tis_paused\x18\x02 \x01(\bR\bisPaused\"\xfa\x01\n" +
 	"\x17AcknowledgePatchRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x0e\n" +
@@ -2670,7 +2722,8 @@ const file_api_v1_wave_proto_rawDesc = "" +
 	"\x05names\x18\x03 \x03(\tR\x05names\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
 	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\x125\n" +
-	"\x17may_have_ordered_reboot\x18\x06 \x01(\bR\x14mayHaveOrderedReboot\"\x1a\n" +
+	"\x17may_have_ordered_reboot\x18\x06 \x01(\bR\x14mayHaveOrderedReboot\x12.\n" +
+	"\x13is_reboot_cancelled\x18\a \x01(\bR\x11isRebootCancelled\"\x1a\n" +
 	"\x18AcknowledgePatchResponse\"\xd8\x01\n" +
 	"\n" +
 	"WaveNotice\x12\x0e\n" +
@@ -2775,31 +2828,32 @@ var file_api_v1_wave_proto_depIdxs = []int32{
 	31, // 1: drainless.v1.Drain.options:type_name -> drainless.v1.HandoffOptions
 	6,  // 2: drainless.v1.Drain.blockers:type_name -> drainless.v1.DrainBlocker
 	14, // 3: drainless.v1.Drain.lost_vms:type_name -> drainless.v1.LostVm
-	31, // 4: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
-	29, // 5: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
-	8,  // 6: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
-	9,  // 7: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
-	8,  // 8: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
-	6,  // 9: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
-	0,  // 10: drainless.v1.Wave.state:type_name -> drainless.v1.WaveState
-	8,  // 11: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
-	5,  // 12: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
-	13, // 13: drainless.v1.Wave.stage:type_name -> drainless.v1.WaveStage
-	14, // 14: drainless.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
-	12, // 15: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
-	1,  // 16: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
-	2,  // 17: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
-	3,  // 18: drainless.v1.WaveHost.proof:type_name -> drainless.v1.WaveHostProof
-	32, // 19: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
-	2,  // 20: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
-	19, // 21: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
-	30, // 22: drainless.v1.WaveNotice.labels:type_name -> drainless.v1.WaveNotice.LabelsEntry
-	26, // 23: drainless.v1.ExchangeWaveNoticesResponse.notices:type_name -> drainless.v1.WaveNotice
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	6,  // 4: drainless.v1.Drain.unresolved:type_name -> drainless.v1.DrainBlocker
+	31, // 5: drainless.v1.WavePolicy.options:type_name -> drainless.v1.HandoffOptions
+	29, // 6: drainless.v1.StartWaveRequest.labels:type_name -> drainless.v1.StartWaveRequest.LabelsEntry
+	8,  // 7: drainless.v1.StartWaveRequest.policy:type_name -> drainless.v1.WavePolicy
+	9,  // 8: drainless.v1.PlanWaveRequest.wave:type_name -> drainless.v1.StartWaveRequest
+	8,  // 9: drainless.v1.WavePlan.policy:type_name -> drainless.v1.WavePolicy
+	6,  // 10: drainless.v1.WavePlan.blockers:type_name -> drainless.v1.DrainBlocker
+	0,  // 11: drainless.v1.Wave.state:type_name -> drainless.v1.WaveState
+	8,  // 12: drainless.v1.Wave.policy:type_name -> drainless.v1.WavePolicy
+	5,  // 13: drainless.v1.Wave.drain:type_name -> drainless.v1.Drain
+	13, // 14: drainless.v1.Wave.stage:type_name -> drainless.v1.WaveStage
+	14, // 15: drainless.v1.Wave.lost_vms:type_name -> drainless.v1.LostVm
+	12, // 16: drainless.v1.ListWavesResponse.waves:type_name -> drainless.v1.Wave
+	1,  // 17: drainless.v1.ControlWaveRequest.action:type_name -> drainless.v1.WaveAction
+	2,  // 18: drainless.v1.WaveHost.phase:type_name -> drainless.v1.WaveHostPhase
+	3,  // 19: drainless.v1.WaveHost.proof:type_name -> drainless.v1.WaveHostProof
+	32, // 20: drainless.v1.ListWaveHostsRequest.page:type_name -> drainless.v1.Page
+	2,  // 21: drainless.v1.ListWaveHostsRequest.phases:type_name -> drainless.v1.WaveHostPhase
+	19, // 22: drainless.v1.ListWaveHostsResponse.hosts:type_name -> drainless.v1.WaveHost
+	30, // 23: drainless.v1.WaveNotice.labels:type_name -> drainless.v1.WaveNotice.LabelsEntry
+	26, // 24: drainless.v1.ExchangeWaveNoticesResponse.notices:type_name -> drainless.v1.WaveNotice
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_wave_proto_init() }

@@ -185,11 +185,13 @@ func newWaveAcknowledgeCommand() *cobra.Command {
 	command.Aliases = []string{"ack"}
 	failure := command.Flags().String("failed", "", "the patch has failed for this reason; the hosts stay cordoned")
 	rebootFollows := command.Flags().Bool("reboot-follows", false, "the patch has just ordered a reboot, so no earlier reboot counts")
+	noReboot := command.Flags().Bool("no-reboot", false, "no reboot is ordered, and none will be, so the hosts no longer wait for one")
+	command.MarkFlagsMutuallyExclusive("reboot-follows", "no-reboot")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, names []string) error {
 		if command.Flags().Changed("failed") && *failure == "" {
 			return FormatUsageError("--failed is empty, expected a reason")
 		}
-		if _, err := client.AcknowledgePatch(command.Context(), &apiv1.AcknowledgePatchRequest{Names: names, Failure: *failure, MayHaveOrderedReboot: *rebootFollows}); err != nil {
+		if _, err := client.AcknowledgePatch(command.Context(), &apiv1.AcknowledgePatchRequest{Names: names, Failure: *failure, MayHaveOrderedReboot: *rebootFollows, IsRebootCancelled: *noReboot}); err != nil {
 			return err
 		}
 		return PrintResult(command, map[string][]string{"acknowledged": names}, "Acknowledged %s.", strings.Join(names, ", "))

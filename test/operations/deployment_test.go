@@ -62,6 +62,8 @@ func (d *deployment) formatSettings(number int) string {
 		require.NoError(d.t, err)
 		require.NoError(d.t, listener.Close())
 	}
+	// The nodes would otherwise all derive the id of the machine that runs the test.
+	settings = regexp.MustCompile(`(?m)^(controller|store|host):$`).ReplaceAllString(settings, fmt.Sprint("$0\n  machine-id: $1-", number))
 	return strings.NewReplacer(
 		"listen: 10.0.0.1", "listen: "+address, "127.0.0.1", address, "10.0.0.", d.subnet, "rack-1", fmt.Sprint("rack-", number),
 	).Replace(settings)

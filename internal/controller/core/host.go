@@ -108,6 +108,8 @@ func (c *Core) HandleHostMessage(name string, message *nodepb.HostMessage) {
 		c.scheduler.QueueHostAndVMs(h.schedule)
 	case *nodepb.HostMessage_QemuSupport:
 		c.scheduler.ApplyQEMUSupport(h.schedule, body.QemuSupport)
+	case *nodepb.HostMessage_ReleaseMark:
+		h.ApplyReleaseMark(body.ReleaseMark)
 	case *nodepb.HostMessage_Libvirt:
 		h.ApplyLibvirtReport(body.Libvirt)
 	case *nodepb.HostMessage_DomainRequest:

@@ -23,8 +23,8 @@ func TestMigrationWritesEachStepOnceAndRaisesTheGrant(t *testing.T) {
 	before := c.WriteCount
 	drain := c.WaitForDrain(c.DrainHosts(1, "host-0"))
 	require.EqualValues(t, 1, drain.CompletedCount)
-	// The drain: host, wave and request, then permit, host and wave, then wave. The attempt: VM and attempt at the grant, the arrival and the end, the attempt at its result, and the wave's count.
-	require.Equal(t, 7+8, c.WriteCount-before)
+	// The drain: host, wave and request, then permit and release mark, then host and wave, then wave. The attempt: VM and attempt at the grant, the arrival and the end, the attempt at its result, and the wave's count.
+	require.Equal(t, 8+8, c.WriteCount-before)
 
 	migration := c.GetLastMigration()
 	require.Equal(t, coretest.MigrationCompleted, migration.State)

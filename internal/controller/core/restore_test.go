@@ -203,6 +203,8 @@ func TestSupersededBootIsNotMigratedAfterARestore(t *testing.T) {
 				c.Sleep(time.Second)
 				c.RequireRunningHosts(created, "host-0", "host-1")
 				rightful := c.GetVM("vm")
+				c.UncordonHosts("host-2")
+				c.Sleep(time.Second)
 
 				c.SetReachable(c.Hosts[1], false)
 				c.SetReachable(c.Hosts[0], true)

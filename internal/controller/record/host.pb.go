@@ -46,7 +46,7 @@ type Host struct {
 	// The rollout of the last wave that patched it.
 	Rollout     string           `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Maintenance *HostMaintenance `protobuf:"bytes,20,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
-	// Only release e5a5bb6 uses it. A leader of that release would cordon a host that lacks it.
+	// That of the last ReleaseMark that these records have sent or adopted.
 	ReleaseMarkSequence uint64 `protobuf:"varint,60,opt,name=release_mark_sequence,json=releaseMarkSequence,proto3" json:"release_mark_sequence,omitempty"`
 	// The record stays, confirmed down, because replicas can still name the host.
 	IsRemoved bool `protobuf:"varint,16,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`

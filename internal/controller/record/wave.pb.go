@@ -57,7 +57,9 @@ type Wave struct {
 	LongIoStallCount    uint32 `protobuf:"varint,30,opt,name=long_io_stall_count,json=longIoStallCount,proto3" json:"long_io_stall_count,omitempty"`
 	ChargedIoStallCount uint32 `protobuf:"varint,31,opt,name=charged_io_stall_count,json=chargedIoStallCount,proto3" json:"charged_io_stall_count,omitempty"`
 	// In WAVE_STATE_HALTED, an operator has also paused it.
-	IsAlsoPaused  bool `protobuf:"varint,32,opt,name=is_also_paused,json=isAlsoPaused,proto3" json:"is_also_paused,omitempty"`
+	IsAlsoPaused bool `protobuf:"varint,32,opt,name=is_also_paused,json=isAlsoPaused,proto3" json:"is_also_paused,omitempty"`
+	// The first 100 VMs that have stalled after one of its moves, or on a host that it has touched. A plain drain has them too.
+	StalledVmIds  []uint64 `protobuf:"fixed64,33,rep,packed,name=stalled_vm_ids,json=stalledVmIds,proto3" json:"stalled_vm_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,13 +234,26 @@ func (x *Wave) GetIsAlsoPaused() bool {
 	return false
 }
 
+func (x *Wave) GetStalledVmIds() []uint64 {
+	if x != nil {
+		return x.StalledVmIds
+	}
+	return nil
+}
+
 // WaveHost is the progress of one host in a wave that has a policy.
 type WaveHost struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	WaveId uint64                 `protobuf:"fixed64,1,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
 	Host   *v1.WaveHost           `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	// An operator's cordon outlasts the wave.
+	// It has a cordon that is not this wave's, and that outlasts an abort.
 	StaysCordoned bool `protobuf:"varint,3,opt,name=stays_cordoned,json=staysCordoned,proto3" json:"stays_cordoned,omitempty"`
+	// That cordon is an earlier wave's, and ends once the host is done.
+	IsCordonInherited bool `protobuf:"varint,13,opt,name=is_cordon_inherited,json=isCordonInherited,proto3" json:"is_cordon_inherited,omitempty"`
+	// No drain had reported the host safe, so its permit ends once it is done.
+	IsPermitNew bool `protobuf:"varint,14,opt,name=is_permit_new,json=isPermitNew,proto3" json:"is_permit_new,omitempty"`
+	// The keys of the kinds of VM that its VMMs could run before its patch.
+	PreviousRequirementKeys []uint64 `protobuf:"fixed64,15,rep,packed,name=previous_requirement_keys,json=previousRequirementKeys,proto3" json:"previous_requirement_keys,omitempty"`
 	// The boot that was last reported safe or claimed.
 	SafeBootId uint64 `protobuf:"fixed64,4,opt,name=safe_boot_id,json=safeBootId,proto3" json:"safe_boot_id,omitempty"`
 	// The request_id of the ClaimWaveHosts that took it.
@@ -311,6 +326,27 @@ func (x *WaveHost) GetStaysCordoned() bool {
 		return x.StaysCordoned
 	}
 	return false
+}
+
+func (x *WaveHost) GetIsCordonInherited() bool {
+	if x != nil {
+		return x.IsCordonInherited
+	}
+	return false
+}
+
+func (x *WaveHost) GetIsPermitNew() bool {
+	if x != nil {
+		return x.IsPermitNew
+	}
+	return false
+}
+
+func (x *WaveHost) GetPreviousRequirementKeys() []uint64 {
+	if x != nil {
+		return x.PreviousRequirementKeys
+	}
+	return nil
 }
 
 func (x *WaveHost) GetSafeBootId() uint64 {
@@ -693,7 +729,7 @@ var File_internal_controller_record_wave_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x14api/v1/network.proto\x1a\x12api/v1/types.proto\x1a\x11api/v1/wave.proto\"\xfd\x06\n" +
+	"%internal/controller/record/wave.proto\x12\x13drainless.record.v1\x1a\x14api/v1/network.proto\x1a\x12api/v1/types.proto\x1a\x11api/v1/wave.proto\"\xa3\a\n" +
 	"\x04Wave\x12)\n" +
 	"\x05drain\x18\x01 \x01(\v2\x13.drainless.v1.DrainR\x05drain\x120\n" +
 	"\x06policy\x18\x02 \x01(\v2\x18.drainless.v1.WavePolicyR\x06policy\x12-\n" +
@@ -715,11 +751,15 @@ const file_internal_controller_record_wave_proto_rawDesc = "" +
 	"\x13stage_start_unix_ns\x18\x11 \x01(\x03R\x10stageStartUnixNs\x12-\n" +
 	"\x13long_io_stall_count\x18\x1e \x01(\rR\x10longIoStallCount\x123\n" +
 	"\x16charged_io_stall_count\x18\x1f \x01(\rR\x13chargedIoStallCount\x12$\n" +
-	"\x0eis_also_paused\x18  \x01(\bR\fisAlsoPaused\"\xd0\x04\n" +
+	"\x0eis_also_paused\x18  \x01(\bR\fisAlsoPaused\x12$\n" +
+	"\x0estalled_vm_ids\x18! \x03(\x06R\fstalledVmIds\"\xe0\x05\n" +
 	"\bWaveHost\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12*\n" +
 	"\x04host\x18\x02 \x01(\v2\x16.drainless.v1.WaveHostR\x04host\x12%\n" +
-	"\x0estays_cordoned\x18\x03 \x01(\bR\rstaysCordoned\x12 \n" +
+	"\x0estays_cordoned\x18\x03 \x01(\bR\rstaysCordoned\x12.\n" +
+	"\x13is_cordon_inherited\x18\r \x01(\bR\x11isCordonInherited\x12\"\n" +
+	"\ris_permit_new\x18\x0e \x01(\bR\visPermitNew\x12:\n" +
+	"\x19previous_requirement_keys\x18\x0f \x03(\x06R\x17previousRequirementKeys\x12 \n" +
 	"\fsafe_boot_id\x18\x04 \x01(\x06R\n" +
 	"safeBootId\x12\x19\n" +
 	"\bclaim_id\x18\x05 \x01(\x06R\aclaimId\x12&\n" +

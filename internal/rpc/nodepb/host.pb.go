@@ -528,16 +528,20 @@ func (x *HostHello) GetLibvirt() *LibvirtReport {
 	return nil
 }
 
-// ReleaseMark says whether a wave may reboot the host. The host keeps the one with the highest
+// ReleaseMark says whether the host may reboot. The host keeps the one with the highest
 // sequence until its boot ends, so a restore of the controllers' records cannot remove it.
 type ReleaseMark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Zero if no wave may reboot the host.
+	// The wave that has issued permit, or zero.
 	WaveId uint64 `protobuf:"fixed64,2,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
-	// The claim of the host's open hook, or zero, and the runner that made it.
-	HookClaimId   uint64 `protobuf:"fixed64,3,opt,name=hook_claim_id,json=hookClaimId,proto3" json:"hook_claim_id,omitempty"`
-	HookRunner    string `protobuf:"bytes,4,opt,name=hook_runner,json=hookRunner,proto3" json:"hook_runner,omitempty"`
+	// Only a leader of release e5a5bb6 sets these two.
+	HookClaimId uint64 `protobuf:"fixed64,3,opt,name=hook_claim_id,json=hookClaimId,proto3" json:"hook_claim_id,omitempty"`
+	HookRunner  string `protobuf:"bytes,4,opt,name=hook_runner,json=hookRunner,proto3" json:"hook_runner,omitempty"`
+	// The host must start no guest. A leader reports it safe only after it has echoed such a mark.
+	MayReboot bool `protobuf:"varint,5,opt,name=may_reboot,json=mayReboot,proto3" json:"may_reboot,omitempty"`
+	// The leader's encoding of the host's open permit, or empty. A host only stores it.
+	Permit        []byte `protobuf:"bytes,6,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +602,20 @@ func (x *ReleaseMark) GetHookRunner() string {
 		return x.HookRunner
 	}
 	return ""
+}
+
+func (x *ReleaseMark) GetMayReboot() bool {
+	if x != nil {
+		return x.MayReboot
+	}
+	return false
+}
+
+func (x *ReleaseMark) GetPermit() []byte {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
 }
 
 // BootCheck is what a host has found of an earlier boot on its machine.
@@ -3480,13 +3498,16 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\alibvirt\x18\x96\x01 \x01(\v2\x1b.drainless.v1.LibvirtReportR\alibvirt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbe\x01\n" +
 	"\vReleaseMark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\awave_id\x18\x02 \x01(\x06R\x06waveId\x12\"\n" +
 	"\rhook_claim_id\x18\x03 \x01(\x06R\vhookClaimId\x12\x1f\n" +
 	"\vhook_runner\x18\x04 \x01(\tR\n" +
-	"hookRunner\"Q\n" +
+	"hookRunner\x12\x1d\n" +
+	"\n" +
+	"may_reboot\x18\x05 \x01(\bR\tmayReboot\x12\x16\n" +
+	"\x06permit\x18\x06 \x01(\fR\x06permit\"Q\n" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"H\n" +

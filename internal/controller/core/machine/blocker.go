@@ -23,11 +23,12 @@ const (
 	HoldsControllerQuorum
 	StoreRequired
 	ControllerRequired
-	// The remaining ones say only that the current boot has no permit.
+	// The remaining ones say only that the current boot has no permit, or that its agent has not stored it.
 	ReturningToService
 	RebootedDuringHook
 	NotIssuedYet
 	NeedsPermit
+	LacksReleaseMark
 )
 
 // ConcernsGuests reports whether a VM may still depend on the host.
@@ -56,8 +57,10 @@ type Facts struct {
 	Permit   State
 	// AwaitsOtherPermit is set if the host has appeared during the patch of another, which may be the same machine.
 	AwaitsOtherPermit bool
-	// HasOtherHost is set if the host has no running agent, and its machine may run another.
+	// HasOtherHost is set if the host's machine may run another agent, or its guests.
 	HasOtherHost bool
+	// LacksReleaseMark is set until the host's agent knows that it may reboot.
+	LacksReleaseMark bool
 
 	// HasNodes is set if the machine has a store node or a controller.
 	HasNodes bool
@@ -118,6 +121,7 @@ func FindBlocker(facts Facts) Blocker {
 		RebootedDuringHook:     !permit.IsBootReleased && permit.HasOpenHook(),
 		NotIssuedYet:           !permit.IsBootReleased && facts.IsInWave,
 		NeedsPermit:            !permit.IsBootReleased && facts.HasNodes,
+		LacksReleaseMark:       facts.LacksReleaseMark,
 	} {
 		if applies {
 			return Blocker(blocker)

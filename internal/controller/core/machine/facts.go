@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,7 +41,7 @@ func (h *Host) PredictBlocker() Blocker {
 // NeedsOperator reports whether blocker, which an empty host of a drain has, cannot end by itself.
 func (h *Host) NeedsOperator(blocker Blocker) bool {
 	switch {
-	case !h.registry.config.IsWarm():
+	case !h.registry.config.IsWarm() || blocker.AllowsPermit():
 		return false
 	case blocker == ConfirmedInEarlierTerm || blocker == HasOtherHost || blocker == HoldsSegmentQuorum || blocker == HoldsControllerQuorum:
 		return true
@@ -96,7 +97,8 @@ type downPredicate func(role pki.Role, name string) bool
 func (h *Host) addMachineFacts(facts *Facts, isDown downPredicate) {
 	r, nodes := h.registry, h.listNodes()
 	facts.IsInWave, facts.Wave, facts.Permit = h.WaveId != 0, h.workload.GetWaveFacts(), h.GetPermit()
-	facts.AwaitsOtherPermit, facts.HasOtherHost = h.node.awaitsPermits(), h.findReplacement() != nil
+	facts.AwaitsOtherPermit, facts.HasOtherHost = h.node.awaitsPermits(), h.findOtherAgent() != nil
+	facts.LacksReleaseMark = h.lacksReleaseMark()
 	if facts.HasNodes = len(nodes) > 0; !facts.HasNodes {
 		return
 	}
@@ -107,22 +109,18 @@ func (h *Host) addMachineFacts(facts *Facts, isDown downPredicate) {
 	facts.Controllers, _ = r.countControllers(listNames(nodes, pki.RoleController), isDown)
 }
 
-// findReplacement returns the host that may run on the machine of an h that is agentless or confirmed down, or nil.
-func (h *Host) findReplacement() *Host {
+// findOtherAgent returns a host whose VMs a reboot of the machine of h may end, or nil.
+func (h *Host) findOtherAgent() *Host {
 	if h.IsAgentless() {
 		return h.node.findOtherHost(func(other *Host) bool { return !other.IsRemoved })
 	}
-	if !h.IsConfirmedDown {
+	if !h.isConnected && !h.IsConfirmedDown {
 		return nil
 	}
-	agent := h.node.findOtherHost((*Host).IsConnected)
-	switch {
-	case agent == nil:
-		return h.node.findOtherHost(func(other *Host) bool { return !other.IsConfirmedDown })
-	case agent.standsForMachine():
-		return agent
-	}
-	return nil
+	// Guests outlive their agent. Beside a connected host, a disconnected one without any is its former name.
+	return cmp.Or(h.node.findOtherHost((*Host).IsConnected), h.node.findOtherHost(func(other *Host) bool {
+		return !other.IsConfirmedDown && (!h.isConnected || other.workload.GetGuests().BoundCount > 0)
+	}))
 }
 
 // listNodes returns the store nodes and the voting controllers that a reboot of the host stops.
@@ -221,9 +219,12 @@ func (h *Host) DescribeBlocker(blocker Blocker) string {
 		return h.describeWait()
 	case HasOtherHost:
 		if h.IsAgentless() {
-			return fmt.Sprintf("its machine now also runs host %s; a wave over %[1]s covers both", h.findReplacement().Name)
+			return fmt.Sprintf("its machine now also runs host %s; a wave over %[1]s covers both", h.findOtherAgent().Name)
 		}
-		return fmt.Sprintf("its machine now runs host %s; `host uncordon %s` and `host remove %[2]s` retire this name", h.findReplacement().Name, h.Name)
+		if h.isConnected {
+			return fmt.Sprintf("its machine also runs host %s; run one agent on each machine, and give each machine its own --machine-id", h.findOtherAgent().Name)
+		}
+		return fmt.Sprintf("its machine now runs host %s; `host uncordon %s` and `host remove %[2]s` retire this name", h.findOtherAgent().Name, h.Name)
 	case HoldsSegmentQuorum, HoldsControllerQuorum, StoreRequired, ControllerRequired:
 		return "its machine also runs " + h.describeQuorum(blocker)
 	case ReturningToService:
@@ -234,6 +235,8 @@ func (h *Host) DescribeBlocker(blocker Blocker) string {
 		return fmt.Sprintf("wave or drain %s has not released it yet", text.FormatID(h.WaveId))
 	case NeedsPermit:
 		return fmt.Sprintf("its machine also runs a store node or a controller, so only a wave or `host drain %s` releases it", h.Name)
+	case LacksReleaseMark:
+		return "its agent has not yet confirmed that it starts no guest"
 	default:
 		return ""
 	}

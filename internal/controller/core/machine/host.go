@@ -55,6 +55,7 @@ type Host struct {
 	isConnected bool
 	// libvirt is from the latest session, and may be nil.
 	libvirt *nodepb.LibvirtReport
+	marks   releaseMarks
 	// These two are zero until the first such event in this term.
 	connectTime, disconnectTime time.Time
 	connectionCount             uint64
@@ -126,7 +127,7 @@ func (h *Host) HasLabels(labels map[string]string) bool {
 }
 
 // standsForMachine is false if another agent runs on the host's machine. The host is then a former name,
-// or one of several hosts that are processes of one machine, whose id says nothing about what stops with it.
+// or one of two agents, and HasOtherHost keeps it from being safe.
 func (h *Host) standsForMachine() bool {
 	return h.IsAgentless() || h.node.findOtherHost((*Host).IsConnected) == nil
 }
@@ -189,12 +190,17 @@ func (h *Host) Connect(hello *nodepb.HostHello) {
 	}
 	n.applyOrigin(hello.Origin)
 	h.Apply(Booted{BootID: h.BootId, KernelStartUnixNs: n.kernelStartUnixNs})
+	h.marks = releaseMarks{}
+	h.ApplyReleaseMark(hello.ReleaseMark)
 	if h.registry.permits.Len() > 0 && h.standsForMachine() {
 		for peer := range n.scanPeers(pki.RoleHost) {
 			if peer != n {
 				peer.host.Apply(Replaced{KernelStartUnixNs: n.kernelStartUnixNs, IsHolderConfirmedDown: peer.host.IsConfirmedDown})
 			}
 		}
+	}
+	if n.findOtherHost(func(other *Host) bool { return other.permit != nil }) != nil {
+		n.startWait()
 	}
 	h.publish()
 }

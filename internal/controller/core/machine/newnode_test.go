@@ -125,7 +125,10 @@ func TestRebootEndsTheReleaseOfAStoreNodeAfterItsWave(t *testing.T) {
 		c.WaitForPhase(coretest.HostSafe)
 		c.ControlWave(coretest.WaveAbort)
 		c.Sleep(time.Second)
-		steps := []func(){func() { c.AcknowledgePatch("store-2") }, func() {
+		steps := []func(){func() {
+			request := &apiv1.AcknowledgePatchRequest{Names: []string{"store-2"}, MayHaveOrderedReboot: order[0] == 0}
+			coretest.MustCall(c, coretest.AsQuery((*core.Core).AcknowledgePatch), request)
+		}, func() {
 			c.SwitchStores(c.Stores[2:], c.Stores[2:])
 			c.WaitForRedundancy()
 		}}

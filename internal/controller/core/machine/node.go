@@ -229,7 +229,7 @@ func (n *node) mayBeRebootedBy(p *permit) bool {
 		return true
 	default:
 		// No patch runs, so the machine still has its id.
-		return n.Role == pki.RoleHost && origin.IsSameMachine(holder.node.origin, n.origin) && n.host.standsForMachine()
+		return n.Role == pki.RoleHost && origin.IsSameMachine(holder.node.origin, n.origin)
 	}
 }
 

@@ -162,6 +162,10 @@ func (h *Host) describeEarlierPatch() string {
 	if h.GetPermit().HasOpenHook() {
 		return h.DescribeOpenHook()
 	}
+	if h.GetPermit().AwaitsAcknowledgement {
+		return fmt.Sprintf("wave %s has reported it safe, so a patch may still run; once none does, run `wave acknowledge %s`, with --no-reboot if no reboot follows",
+			text.FormatID(h.Maintenance.GetWaveId()), h.Name)
+	}
 	return fmt.Sprintf("it may have ordered a reboot that has not happened; reboot the host or, if certainly none is ordered, run `wave acknowledge %s --failed REASON`", h.Name)
 }
 

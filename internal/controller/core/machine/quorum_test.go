@@ -38,6 +38,7 @@ func TestCordonedMachineOfAQuorumIsSafeOnlyOnceItIsReleased(t *testing.T) {
 	c.CordonHosts("host-0")
 	require.Contains(t, c.GetHost("host-0").UnsafeReason, "`host drain host-0` releases it")
 	c.CordonHosts("host-1", "host-3")
+	c.Sleep(coretest.TickInterval)
 	require.Equal(t, []string{"host-3"}, c.ListSafeHosts())
 	c.UncordonHosts("host-3")
 	c.StartWave(coretest.NewHookPolicy(1), "host-0", "host-1", "host-3")
@@ -70,6 +71,7 @@ func TestRestoredWaveListsNoOccupiedHostAsSafe(t *testing.T) {
 	c.Sleep(time.Second)
 	require.Empty(t, c.ListSafeHosts())
 	require.False(t, c.GetHost("host-0").IsSafeToReboot)
+	coretest.MustCall(c, coretest.AsQuery((*core.Core).AcknowledgePatch), &apiv1.AcknowledgePatchRequest{Names: []string{"host-0"}, IsRebootCancelled: true})
 	c.StartWave(coretest.NewHookPolicy(1), "host-0")
 	c.WaitForPhase(coretest.HostSafe)
 	require.NoError(t, c.Hosts[0].FindDependent())
@@ -326,4 +328,33 @@ func TestDrainedMachineIsRemovedAtOnceAfterItsPowerOff(t *testing.T) {
 	c.Sleep(time.Second)
 	c.ConfirmDown(c.Hosts[0])
 	c.RemoveHost("host-0")
+}
+
+func TestMachineWithASecondAgentIsNotSafe(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	second := c.World.AddHost("second", 32*coretest.VMMemoryBytes, 8)
+	c.AddHostOnMachine(second, c.Hosts[0].Origin)
+	c.CreateVM("vm", "second")
+	drainID := c.DrainHosts(1, "host-0")
+	// The guest outlives the second agent.
+	for range 2 {
+		c.Sleep(time.Second)
+		require.Empty(t, c.ListSafeHosts())
+		require.True(t, c.GetDrain(drainID).NeedsOperator)
+		require.Regexp(t, "also runs host second.*--machine-id", c.GetHost("host-0").UnsafeReason)
+		second.Kill()
+	}
+}
+
+func TestSecondAgentThatReturnsToASafeMachineGetsNoVM(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	second := c.World.AddHost("second", 32*coretest.VMMemoryBytes, 8)
+	c.AddHostOnMachine(second, c.Hosts[0].Origin)
+	second.Kill()
+	c.WaitForDrain(c.DrainHosts(1, "host-0"))
+	second.Start()
+	c.Sleep(time.Second)
+	require.True(t, c.GetHost("second").IsCordoned)
+	c.UncordonHosts("host-0")
+	c.CreateVM("vm", "second")
 }

@@ -274,3 +274,53 @@ func TestRebootDoesNotReplaceTheAcknowledgementOfAnEndedHost(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterWaveWaitsForTheAcknowledgementOfAnAbortedOne(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	c.ControlWave(coretest.WaveAbort)
+	c.StartWave(coretest.NewHookPolicy(1), "host-0")
+	// A reboot during the first patch may be a crash.
+	for range 2 {
+		c.Sleep(5 * time.Second)
+		require.Empty(t, c.ClaimHosts(0))
+		require.Contains(t, c.GetHost("host-0").UnsafeReason, "wave acknowledge host-0")
+		c.Hosts[0].Reboot(0)
+	}
+	c.Sleep(time.Second)
+	c.AcknowledgePatch("host-0")
+	require.EqualValues(t, 1, c.RebootClaimedHosts(time.Second, nil).DoneCount)
+}
+
+func TestOnlyAnExplicitAcknowledgementEndsTheWaitForAReboot(t *testing.T) {
+	for name, leaveWaiting := range map[string]func(c *coretest.Cluster){
+		"after an acknowledgement": func(c *coretest.Cluster) {
+			c.StartWave(coretest.NewHookPolicy(1), "host-0")
+			c.AcknowledgePatch(c.WaitForPhase(coretest.HostSafe).Name)
+		},
+		"after an abort": func(c *coretest.Cluster) {
+			c.StartWave(coretest.NewHookPolicy(1), "host-0")
+			c.WaitForPhase(coretest.HostSafe)
+			c.ControlWave(coretest.WaveAbort)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, 1, 2, 3)
+			leaveWaiting(c)
+			acknowledge := coretest.AsQuery((*core.Core).AcknowledgePatch)
+			coretest.RequireRefusal(c, acknowledge, &apiv1.AcknowledgePatchRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "--no-reboot")
+			coretest.MustCall(c, acknowledge, &apiv1.AcknowledgePatchRequest{Names: []string{"host-0"}, IsRebootCancelled: true})
+			c.WaitUntil("the wave has ended", func() bool { return c.GetWave().Drain.EndUnixNs != 0 })
+			c.UncordonHosts("host-0")
+			c.CreateVM("vm", "host-0")
+		})
+	}
+}
+
+func TestAcknowledgementAfterAHookEndsTheWaitForAReboot(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.EndHook(c.StartHook(), "")
+	c.AcknowledgePatch("host-0")
+	require.EqualValues(t, 1, c.WaitForWave(coretest.WaveFinished).DoneCount)
+}

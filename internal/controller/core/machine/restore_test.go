@@ -12,7 +12,7 @@ import (
 	"drainless/internal/controller/core/coretest"
 )
 
-// A leader serves restored records only once an operator has confirmed that no patch runs. The permits that they have stay open even so.
+// A leader serves restored records only once an operator has confirmed that no patch runs. The permits that they or the agents have stay open even so.
 
 // requireRebootGuard requires that host-0 is out of service for its reboot, also under the next leader.
 func requireRebootGuard(c *coretest.Cluster) {
@@ -79,4 +79,47 @@ func TestRestoreKeepsOnlyThePermittedMachineOfAQuorumOutOfService(t *testing.T) 
 	c.DrainHosts(1, "host-1")
 	c.Sleep(time.Minute)
 	require.Empty(t, c.ListSafeHosts())
+}
+
+func TestRestoreAdoptsTheHookThatItsRecordsLack(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 4, 3)
+	c.CreateVM("vm", "host-0")
+	backup := c.TakeMarkedBackup()
+	claimID := c.StartHook()
+	c.Sleep(time.Second)
+	c.RestoreEtcd(backup)
+	requireRebootGuard(c)
+	c.DrainHosts(1, "host-1")
+	c.Sleep(10 * time.Second)
+	require.NotContains(t, c.ListSafeHosts(), "host-1", "store-0 counts as down")
+	c.EndHook(claimID, "")
+	requireRebootGuard(c)
+	c.Hosts[0].Reboot(0)
+	c.Sleep(time.Second)
+	c.UncordonHosts("host-0")
+	c.CreateVM("new", "host-0")
+}
+
+func TestRestoreKeepsEveryHostThatWasSafeCordoned(t *testing.T) {
+	for name, release := range map[string]func(c *coretest.Cluster){
+		"cordon": func(c *coretest.Cluster) { c.CordonHosts("host-0") },
+		"drain":  func(c *coretest.Cluster) { c.DrainHosts(1, "host-0") },
+		"wave":   func(c *coretest.Cluster) { c.StartWave(coretest.NewHookPolicy(1), "host-0") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, 1, 2, 3)
+			backup := c.TakeMarkedBackup()
+			release(c)
+			c.WaitUntil("host-0 is safe", func() bool { return c.GetHost("host-0").IsSafeToReboot })
+			c.RestoreEtcd(backup)
+			c.Sleep(time.Second)
+			require.True(t, c.GetHost("host-0").IsCordoned)
+
+			coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"host-0"}, Force: true})
+			c.Sleep(time.Second)
+			c.RestoreEtcd(backup)
+			c.Sleep(time.Second)
+			require.False(t, c.GetHost("host-0").IsCordoned, "the uncordon has cleared the agent's mark")
+		})
+	}
 }

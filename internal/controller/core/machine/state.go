@@ -48,7 +48,9 @@ func (s State) MayBePatching() bool { return s.HasOpenHook() || s.AwaitsAcknowle
 func (s State) IsRebootExpected() bool { return s.MayBePatching() || s.IsRebootPending }
 
 // BlocksPatch reports whether an earlier patch has not ended, so that no other may start.
-func (s State) BlocksPatch() bool { return s.HasOpenHook() || s.MayHaveOrderedReboot }
+func (s State) BlocksPatch() bool {
+	return s.HasOpenHook() || s.MayHaveOrderedReboot || s.AwaitsAcknowledgement && !s.IsHeldByWave
+}
 
 // Event is a change of a permit.
 type Event interface{ applyTo(*State) }
@@ -105,6 +107,8 @@ type PatchEnded struct {
 	BootID                                       uint64
 	UnixNs                                       int64
 	IsConnected, HasFailed, MayHaveOrderedReboot bool
+	// IsRebootCancelled is an operator's statement that no reboot follows.
+	IsRebootCancelled bool
 }
 
 func (e PatchEnded) applyTo(s *State) {
@@ -112,6 +116,8 @@ func (e PatchEnded) applyTo(s *State) {
 	isHealthCheck := s.IsHeldByWave && s.MayHaveOrderedReboot
 	s.HookClaimID, s.HookRunner, s.AwaitsAcknowledgement = 0, "", false
 	switch {
+	case e.IsRebootCancelled:
+		s.IsRebootPending = false
 	case s.SkipsReboot:
 	case e.MayHaveOrderedReboot:
 		if !s.IsRebootPending {
@@ -129,6 +135,25 @@ func (e PatchEnded) applyTo(s *State) {
 	case !isHealthCheck:
 		s.MayHaveOrderedReboot, s.HookEndUnixNs, s.IsPendingBootConfirmed = false, 0, false
 	}
+}
+
+// Adopted adds the permit that the holder has kept from other records. Either one may be the later, so neither ends a wait of the other.
+type Adopted struct{ Marked State }
+
+func (e Adopted) applyTo(s *State) {
+	marked, recorded := Apply(e.Marked, LeftWave{}), *s
+	if !marked.IsOpen() {
+		return
+	}
+	*s = marked
+	s.IsHeldByWave, s.IsBootReleased = recorded.IsHeldByWave, s.IsBootReleased || recorded.IsBootReleased
+	// A claim replaces the wait for an acknowledgement.
+	s.AwaitsAcknowledgement = !s.HasOpenHook() && (s.AwaitsAcknowledgement || recorded.AwaitsAcknowledgement)
+	if !s.HasOpenHook() {
+		s.HookClaimID, s.HookRunner = recorded.HookClaimID, recorded.HookRunner
+	}
+	s.IsRebootPending, s.MayHaveOrderedReboot = s.IsRebootPending || recorded.IsRebootPending, s.MayHaveOrderedReboot || recorded.MayHaveOrderedReboot
+	s.SkipsReboot, s.HookEndUnixNs = s.SkipsReboot && (recorded.SkipsReboot || !recorded.IsOpen()), max(s.HookEndUnixNs, recorded.HookEndUnixNs)
 }
 
 // Booted is a connection of the holder.

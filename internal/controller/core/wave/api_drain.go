@@ -106,7 +106,7 @@ func (s *Scheduler) listBlockers(h *Host) []*apiv1.DrainBlocker {
 	if member := h.member; member != nil && member.Phase != hostDraining && (!h.IsConnected() || !s.isSafetyWithdrawn(member)) {
 		return s.listPatchBlockers(member)
 	}
-	if blocker := h.FindBlocker(); blocker != machine.None && blocker != machine.ReturningToService && len(h.vms) == 0 {
+	if blocker := h.FindBlocker(); blocker != machine.None && blocker != machine.ReturningToService && blocker != machine.LacksReleaseMark && len(h.vms) == 0 {
 		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: h.DescribeBlocker(blocker), NeedsOperator: h.IsHookAbandoned() || h.member == nil && h.NeedsOperator(blocker)}}
 	}
 	var blockers []*apiv1.DrainBlocker

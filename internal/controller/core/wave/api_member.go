@@ -117,12 +117,17 @@ func (s *Scheduler) findPatchingMember(h *Host) *Member {
 
 func (s *Scheduler) checkAcknowledgement(h *Host, request *apiv1.AcknowledgePatchRequest) error {
 	permit := h.GetPermit()
-	isPatching := permit.MayBePatching() || s.findPatchingMember(h) != nil || permit.IsSecondReboot || permit.MayHaveOrderedReboot && request.Failure != ""
+	isPatching := permit.MayBePatching() || s.findPatchingMember(h) != nil || permit.IsSecondReboot || permit.MayHaveOrderedReboot && request.Failure != "" ||
+		permit.IsRebootPending && request.IsRebootCancelled
 	switch {
+	case request.IsRebootCancelled && request.MayHaveOrderedReboot:
+		return apicall.NewInvalidError("is_reboot_cancelled and may_have_ordered_reboot exclude each other")
 	case !isPatching && h.member == nil && h.Maintenance.GetSuspectReason() != "":
 		return apicall.NewStateError("host %s is a suspect: %s; `host uncordon %[1]s` or another patch returns it to service", h.Name, h.Maintenance.SuspectReason)
 	case !isPatching && h.member != nil && (request.Id == 0 || request.Id == h.WaveId):
 		return apicall.NewStateError("host %s has not been reported safe to reboot", h.Name)
+	case s.repeatsAcknowledgement(h, request) && !h.hasEndedHook():
+		return apicall.NewStateError("host %s waits for the reboot of an earlier patch; pass --no-reboot if none will come, or --reboot-follows if one is ordered", h.Name)
 	case !isPatching || request.Id != 0 && request.Id != h.Maintenance.GetWaveId():
 		return apicall.NewStateError("host %s is not, or no longer, in the wave", h.Name)
 	case request.ClaimId != 0 && request.ClaimId != permit.HookClaimID:
@@ -133,10 +138,24 @@ func (s *Scheduler) checkAcknowledgement(h *Host, request *apiv1.AcknowledgePatc
 	return nil
 }
 
+// repeatsAcknowledgement reports whether request has no flag and would start no health check, on a host that waits for its reboot.
+// It is then either a tool's late call, or an operator's statement that the reboot will not come.
+func (s *Scheduler) repeatsAcknowledgement(h *Host, request *apiv1.AcknowledgePatchRequest) bool {
+	member, permit := s.findPatchingMember(h), h.GetPermit()
+	return request.Failure == "" && request.ClaimId == 0 && !request.MayHaveOrderedReboot && !request.IsRebootCancelled &&
+		(member == nil || member.Phase == hostChecking) && h.IsConnected() && permit.IsRebootPending && !permit.IsSecondReboot && !permit.HasOpenHook()
+}
+
+// hasEndedHook reports whether a runner has reported the end of the host's hook in its wave, so that no tool's call is outstanding.
+func (h *Host) hasEndedHook() bool {
+	return h.member != nil && h.member.stored.ClaimId != 0 && h.GetPermit().HookEndUnixNs != 0
+}
+
 func (s *Scheduler) applyAcknowledgement(h *Host, request *apiv1.AcknowledgePatchRequest) {
 	failure, nowUnixNs := request.Failure, s.clock.Now().UnixNano()
 	h.Apply(machine.PatchEnded{
 		BootID: h.BootId, UnixNs: nowUnixNs, IsConnected: h.IsConnected(), HasFailed: failure != "",
+		IsRebootCancelled: request.IsRebootCancelled || s.repeatsAcknowledgement(h, request),
 		// An operator who reports the success of an abandoned hook states only that it has ended.
 		MayHaveOrderedReboot: request.MayHaveOrderedReboot || request.ClaimId == 0 && h.IsHookAbandoned() && failure == "",
 	})

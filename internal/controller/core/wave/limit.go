@@ -70,7 +70,10 @@ func (v *VM) isDisrupted() bool {
 // waitForGroupBudget reports whether the VM must wait for its peers, and then queues it again later.
 func (s *Scheduler) waitForGroupBudget(v *VM, w *Wave) bool {
 	g := v.group
-	if g == nil || v.notice != nil {
+	if g == nil {
+		return false
+	}
+	if g.limitedVMs = sliceset.Remove(g.limitedVMs, v); v.notice != nil {
 		return false
 	}
 	disrupted := slices.DeleteFunc(slices.Clone(g.vms), func(peer *VM) bool { return !peer.isDisrupted() })
@@ -88,13 +91,18 @@ func (s *Scheduler) releaseGroup(g *antiAffinityGroup) {
 	s.queueLimitedVMs(&g.limitedVMs)
 }
 
-// isAboutToMove reports whether the VM is moving, or waits only for attempts that are.
+// isAboutToMove reports whether the VM is moving, or waits only for attempts and notices that advance.
 func (v *VM) isAboutToMove() bool {
-	if v.GetAttempt() != nil {
-		return v.GetAttempt().slot != slotNone || v.GetAttempt().wave == nil && v.GetAttempt().State == migrationInProgress && v.GetAttempt().source.IsConnected()
+	if !v.isDisrupted() && v.isLimited && v.group != nil && slices.Contains(v.group.limitedVMs, v) {
+		return slices.ContainsFunc(v.group.disruptedVMs, func(peer *VM) bool { return (peer.GetAttempt() != nil || peer.notice != nil) && peer.isAdvancing() })
 	}
-	if v.isLimited && v.group != nil && slices.Contains(v.group.limitedVMs, v) {
-		return slices.ContainsFunc(v.group.disruptedVMs, func(peer *VM) bool { return (peer.GetAttempt() != nil || peer.notice != nil) && peer.isAboutToMove() })
+	return v.isAdvancing()
+}
+
+// isAdvancing is isAboutToMove for a VM that does not wait for its group's budget.
+func (v *VM) isAdvancing() bool {
+	if a := v.GetAttempt(); a != nil {
+		return a.slot != slotNone || a.wave == nil && a.State == migrationInProgress && a.source.IsConnected()
 	}
 	return v.isLimited || v.waveEntry.wave != nil
 }
@@ -162,6 +170,7 @@ func (s *Scheduler) HasPeer(h *Host, v *VM, name string) bool {
 
 // ChangeSpec runs change, which may give the VM another group, pool or size.
 func (s *Scheduler) ChangeSpec(v *VM, change func()) {
+	s.releaseReservation(v)
 	if v.group != nil {
 		s.releaseGroup(v.group)
 	}

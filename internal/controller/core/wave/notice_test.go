@@ -1,6 +1,7 @@
 package wave_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -84,4 +85,25 @@ func TestNoVMMovesWithoutARunner(t *testing.T) {
 	require.Contains(t, c.ListWaveHosts(coretest.HostFailed)[0].Reason, "--notice-hook")
 	// The notices have ended with the hosts' drains, and no longer use the group's budget.
 	c.WaitForDrain(c.DrainHosts(0, "host-0", "host-1"))
+}
+
+func TestVMThatADrainHasLimitedGetsItsNoticeUnderALargerBudget(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 7, 3)
+	for index := range 3 {
+		c.CreateGroupVM(fmt.Sprint("replica-", index), c.Hosts[index].Name, "database")
+	}
+	c.SetTransferTime(time.Minute)
+	c.StartMigration("replica-2", "host-6")
+	c.DrainHosts(1, "host-0")
+	c.UncordonHosts("host-0")
+	policy := coretest.NewQuickPolicy(2)
+	policy.FirstStageHostCount, policy.MaxPerGroup, policy.SendsNotices, policy.NoticePeriodNs = 2, 2, true, int64(5*time.Second)
+	c.StartWave(policy, "host-0", "host-1")
+	c.WaitUntil("replica-0 has moved", func() bool {
+		exchange := coretest.AsQuery((*core.Core).ExchangeWaveNotices)
+		for _, notice := range coretest.MustCall(c, exchange, &apiv1.ExchangeWaveNoticesRequest{MaxCount: 3}).Notices {
+			coretest.MustCall(c, exchange, &apiv1.ExchangeWaveNoticesRequest{FinishedIds: []uint64{notice.Id}})
+		}
+		return c.GetVM("replica-0").Host != "host-0"
+	})
 }

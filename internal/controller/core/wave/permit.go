@@ -5,14 +5,22 @@ import (
 
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/machine"
+	"drainless/internal/rpc/nodepb"
 )
 
 // machineCheckInterval is how often an empty host asks again whether its machine may stop.
 const machineCheckInterval = 500 * time.Millisecond
 
-// reconcileHost issues the permit of a host of a drain or a wave once nothing depends on its machine.
 func (s *Scheduler) reconcileHost(h *Host) {
 	s.UpdatePlacement(h)
+	s.issuePermit(h)
+	if mark := h.UpdateReleaseMark(); mark != nil {
+		h.Send(&nodepb.HostCommand{Body: &nodepb.HostCommand_SetReleaseMark{SetReleaseMark: mark}})
+	}
+}
+
+// issuePermit issues the permit of a host of a drain or a wave once nothing depends on its machine.
+func (s *Scheduler) issuePermit(h *Host) {
 	if !h.IsCordoned || len(h.vms) > 0 || !h.IsConnected() && !h.IsConfirmedDown || h.IsRemoved {
 		return
 	}
@@ -27,9 +35,13 @@ func (s *Scheduler) reconcileHost(h *Host) {
 	case h.member != nil:
 		s.markMemberSafe(h.member)
 	case w != nil && w.isRunning():
-		w.edit().Drain.EmptiedHostCount++
-		h.Apply(machine.Issued{BootID: h.BootId, UnixNs: s.clock.Now().UnixNano()})
-		s.setWave(h, nil)
+		if permit := h.GetPermit(); !permit.IsBootReleased || permit.IssueUnixNs < min(w.StartUnixNs, s.clock.Now().UnixNano()) {
+			h.Apply(machine.Issued{BootID: h.BootId, UnixNs: s.clock.Now().UnixNano()})
+		}
+		if h.FindBlocker() != machine.LacksReleaseMark {
+			w.edit().Drain.EmptiedHostCount++
+			s.setWave(h, nil)
+		}
 	}
 	s.environment.Notify(apicall.Topic{Host: h.Name})
 }

@@ -237,6 +237,7 @@ func TestHostIsNotSafeUntilItsFormerVMMHasExited(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 2, 3)
 	vmID := c.CreateVM("vm", "host-1").Spec.Id
 	c.CordonHosts("host-0")
+	c.Sleep(coretest.TickInterval)
 	for _, isExiting := range []bool{true, false} {
 		c.Term.Apply(func(running *core.Core) {
 			running.HandleHostMessage("host-0", &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: &nodepb.CopyReport{VmId: vmID, HasExitingVmm: isExiting}}})
