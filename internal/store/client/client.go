@@ -76,6 +76,7 @@ type Client struct {
 	tickDeadline atomic.Int64
 
 	forwardedCount atomic.Uint64
+	readBudget     readBudget
 }
 
 // New returns a Client without attachments.

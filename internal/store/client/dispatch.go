@@ -130,6 +130,9 @@ func (s *session) retireOperation(op *operation) {
 	if op.isRedundant {
 		s.redundantBlocks -= op.blockCount
 	}
+	if op.kind == wire.KindRead {
+		s.attachment.client.readBudget.recordCompletion(op.blockCount)
+	}
 	s.latency.recordSample(op.kind, s.now-op.sendTime)
 	for slot := range op.sends {
 		if send := &op.sends[slot]; send.isLinked() && (op.kind == wire.KindRead || !op.segment.members[slot].lane.keepTrailing(op)) {

@@ -45,3 +45,7 @@ func (e *latencyEstimate) getBatchDelay() wire.BatchDelay { return wire.NewBatch
 func (e *latencyEstimate) getRedundancyLimit() uint32 {
 	return uint32(min(max(e.readMean, slowReadLatency)/(time.Second/redundantBlocksPerSecond), maxRedundantBlocks))
 }
+
+func (e *latencyEstimate) getHedgeDelay() time.Duration {
+	return min(max(minHedgeDelay, hedgeLatencyFactor*e.readMean), maxHedgeDelay)
+}

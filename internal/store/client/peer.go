@@ -36,6 +36,8 @@ type peer struct {
 	trailingBytes atomic.Int64
 	// echoExpiryTime is the time.Duration until which the latest answered echo counts for RenewProbe.
 	echoExpiryTime atomic.Int64
+	// replyTime is the time.Duration at which a session last got a reply from the node.
+	replyTime atomic.Int64
 	// isBulkTurn belongs to the caller of Collect.
 	isBulkTurn bool
 
@@ -146,6 +148,7 @@ func (p *peer) deliverReplies(l *lane, replies []wire.Message) {
 	l.attachment.mutex.Lock()
 	if s := l.attachment.session; s != nil {
 		s.now = l.attachment.client.environment.Now()
+		p.replyTime.Store(int64(s.now))
 	}
 	for index := range replies {
 		if !l.isClosed {

@@ -28,7 +28,7 @@ func isZeroBlock(data []byte) bool { return bytes.Equal(data, zeroBlock[:]) }
 // startRead asks one replica for the payload and another for its versions. One
 // replica would not do: it may have missed the fence. See journal/decisions/read-quorum.md.
 // In a joint configuration it asks all for their versions. If storage is slow, or
-// its latency unknown, it asks all for the payload too, so the fastest quorum decides.
+// its latency unknown, it asks all for the payload too while the readBudget lasts, so the fastest quorum decides.
 func (s *session) startRead(op *operation) {
 	op.kind = wire.KindRead
 	slots, preferredCount := s.rankMembers(op)
@@ -38,7 +38,8 @@ func (s *session) startRead(op *operation) {
 		op.omitted.add(slots[vdisk.Quorum])
 		s.scheduleHedge(op)
 	}
-	if !isFast && op.blockCount <= maxRedundantReadBlocks && s.redundantBlocks+op.blockCount <= s.latency.getRedundancyLimit() {
+	if !isFast && op.blockCount <= maxRedundantReadBlocks && s.redundantBlocks+op.blockCount <= s.latency.getRedundancyLimit() &&
+		s.attachment.client.readBudget.spendBlocks((vdisk.ReplicaCount-1)*int64(op.blockCount), hedgeReserveBlocks, s.now) {
 		op.isRedundant, op.dataRequested = true, op.segment.dataSlots
 		s.redundantBlocks += op.blockCount
 	}
@@ -71,7 +72,7 @@ func (s *session) rankMembers(op *operation) (slots [vdisk.ReplicaCount]int, pre
 }
 
 func (s *session) scheduleHedge(op *operation) {
-	op.hedgeTime = s.now + min(max(minHedgeDelay, hedgeLatencyFactor*s.latency.readMean), maxHedgeDelay)
+	op.hedgeTime = s.now + s.latency.getHedgeDelay()
 	s.hedges.pushBack(&op.order)
 	s.attachment.client.scheduleTick(op.hedgeTime)
 }
@@ -265,7 +266,7 @@ func (s *session) askOmittedMember(op *operation, now time.Duration) {
 		for slot := range lateSlots.iterate {
 			op.segment.members[slot].lane.avoidUntil = now + avoidDuration
 		}
-		if op.dataAnswered == 0 {
+		if op.dataAnswered == 0 && s.permitHedge(op, 1, now) {
 			op.dataRequested |= op.omitted
 		}
 	}
@@ -284,7 +285,21 @@ func (s *session) sendHedges(now time.Duration) {
 			s.askOmittedMember(op, now)
 			continue
 		}
+		if op := node.operation; !s.permitHedge(op, vdisk.ReplicaCount-1, now) {
+			s.postponeHedge(op, now)
+			continue
+		}
 		testhook.MarkBranch("client.hedged-read")
 		s.hedgeRead(node.operation, now)
 	}
+}
+
+// postponeHedge steers later reads away from the members that owe the payload of op, as a hedge would.
+func (s *session) postponeHedge(op *operation, now time.Duration) {
+	for slot := range (op.dataRequested &^ op.dataAnswered).iterate {
+		op.segment.members[slot].lane.avoidUntil = now + avoidDuration
+	}
+	op.order.unlink()
+	s.now = now
+	s.scheduleHedge(op)
 }
