@@ -115,12 +115,13 @@ func Run(ctx context.Context, config Config) error {
 			a.logger.Info("pauses run at normal priority, so they are longer on a busy host", "error", err)
 		}
 	}
+	if err := a.libvirt.checkSocketDirectory(); err != nil {
+		return err
+	}
 	if err := a.adoptGuests(ctx); err != nil {
 		return err
 	}
-	if err := a.libvirt.start(ctx); err != nil {
-		return err
-	}
+	a.libvirt.start(ctx, a.logger)
 	a.logger.Info("host agent started", "boot_id", formatID(runtime.bootID), "address", config.AdvertiseAddress)
 	go a.endpoint.Serve(listener)
 	go a.runCompaction(ctx)
@@ -138,21 +139,21 @@ func Run(ctx context.Context, config Config) error {
 func (a *agent) adoptGuests(ctx context.Context) (err error) {
 	releaseProcessors := processors.Reserve()
 	defer func() { time.AfterFunc(startupReservationTime, releaseProcessors) }()
+	if a.heartbeat, err = openHeartbeat(a.runtime.path); err != nil {
+		return err
+	}
 	if predecessor := a.config.predecessor; predecessor != nil {
 		if err := a.takeOver(ctx, predecessor); err != nil {
 			return err
 		}
 	}
 	a.loadReleaseMark()
-	if a.heartbeat, err = openHeartbeat(a.runtime.path); err != nil {
-		return err
-	}
-	go a.heartbeat.run(ctx)
-	if err := a.restoreVMs(); err != nil {
+	a.heartbeat.start(ctx)
+	if err := a.runStartupStep(ctx, a.restoreVMs); err != nil {
 		return fmt.Errorf("adopt the VMs in %s: %w", a.runtime.path, err)
 	}
 	a.succession.waitForPredecessor()
-	if err := a.runtime.raiseFormatVersion(); err != nil {
+	if err := a.runStartupStep(ctx, a.runtime.raiseFormatVersion); err != nil {
 		return fmt.Errorf("--runtime-directory %s: %w", a.runtime.path, err)
 	}
 	if a.serveSuccessors(ctx); a.config.reportServing != nil {

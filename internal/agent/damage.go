@@ -42,15 +42,7 @@ type heldCopy struct {
 }
 
 // recoverDamagedVM returns after the first question to the VMM, and asks again in the background.
-func (a *agent) recoverDamagedVM(vmID uint64, grantNumbers []uint32, damage error) error {
-	path := a.runtime.getRecordPath(vmID)
-	if err := os.Rename(path, path+damagedSuffix); errors.Is(err, fs.ErrNotExist) {
-		if err := atomicfile.ReplaceWithoutSync(path+damagedSuffix, nil); err != nil {
-			return err
-		}
-	} else if err != nil {
-		return err
-	}
+func (a *agent) recoverDamagedVM(vmID uint64, grantNumbers []uint32, damage error) {
 	logger := a.logger.With("vm_id", formatID(vmID), "damage", damage)
 	ctx, discard := context.WithCancel(context.Background())
 	held := &heldCopy{vmID: vmID, grantNumbers: grantNumbers, discard: discard, ended: make(chan struct{})}
@@ -60,6 +52,12 @@ func (a *agent) recoverDamagedVM(vmID uint64, grantNumbers []uint32, damage erro
 		defer discard()
 		markAsked := sync.OnceFunc(func() { close(asked) })
 		defer markAsked()
+		// Only the mark keeps the VM's grants refused once the copy is destroyed.
+		for err := a.markRecordDamaged(vmID); err != nil; err = a.markRecordDamaged(vmID) {
+			logger.Error("could not mark the VM's record as damaged; retrying", "error", err)
+			markAsked()
+			time.Sleep(rebuildRetryInterval)
+		}
 		err := a.rebuildVM(ctx, held)
 		if err != nil && !errors.Is(err, vmm.ErrNotRunning) {
 			logger.Error("the VM's record is damaged; holding its copy until its guest is seen to run", "error", err)
@@ -83,7 +81,14 @@ func (a *agent) recoverDamagedVM(vmID uint64, grantNumbers []uint32, damage erro
 		a.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: a.buildDamageReport(vmID)}})
 	}()
 	<-asked
-	return nil
+}
+
+func (a *agent) markRecordDamaged(vmID uint64) error {
+	path := a.runtime.getRecordPath(vmID)
+	if err := os.Rename(path, path+damagedSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return atomicfile.ReplaceWithoutSync(path+damagedSuffix, nil)
 }
 
 func (a *agent) releaseHeldCopy(held *heldCopy) {
@@ -115,9 +120,7 @@ func (a *agent) rebuildVM(ctx context.Context, held *heldCopy) error {
 	}
 	damagedPath := a.runtime.getRecordPath(held.vmID) + damagedSuffix
 	// The new record needs these blocks if the runtime directory is full.
-	if err := os.Truncate(damagedPath, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
+	_ = os.Truncate(damagedPath, 0) // restoreRecord reports any lack of space.
 	if err := a.restoreRecord(record, held.grantNumbers); err != nil {
 		return err
 	}
@@ -140,9 +143,17 @@ func (a *agent) buildDamageReport(vmID uint64) *nodepb.CopyReport {
 // addDamageToHello replaces the report of each VM whose record is damaged.
 func (a *agent) addDamageToHello(hello *nodepb.HostHello) {
 	paths, _ := filepath.Glob(filepath.Join(a.runtime.path, "records", "*"+damagedSuffix)) // The pattern is valid.
+	var vmIDs []uint64
 	for _, path := range paths {
-		vmID, err := strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), damagedSuffix), 16, 64)
-		if err == nil && !slices.ContainsFunc(hello.Copies, func(report *nodepb.CopyReport) bool { return report.VmId == vmID }) {
+		if vmID, err := strconv.ParseUint(strings.TrimSuffix(filepath.Base(path), damagedSuffix), 16, 64); err == nil {
+			vmIDs = append(vmIDs, vmID)
+		}
+	}
+	for vmID := range a.heldCopies.Range {
+		vmIDs = append(vmIDs, vmID.(uint64))
+	}
+	for _, vmID := range vmIDs {
+		if !slices.ContainsFunc(hello.Copies, func(report *nodepb.CopyReport) bool { return report.VmId == vmID }) {
 			hello.Copies = append(hello.Copies, a.buildDamageReport(vmID))
 		}
 	}
@@ -154,7 +165,7 @@ func (a *agent) answerForHeldCopy(vmID uint64, command *nodepb.HostCommand, repl
 	if !isHeld {
 		return false
 	}
-	held, cause := value.(*heldCopy), fmt.Errorf("the VM's record on %s is damaged, and its copy there is held", a.machineConfig.Host)
+	held, cause := value.(*heldCopy), a.newHeldCopyError()
 	if stop := command.GetStop(); !stop.GetForce() || stop.GrantNumber < a.buildDamageReport(vmID).GrantNumber {
 		reply(handoff.NewReply(cause))
 		return true
@@ -171,8 +182,15 @@ func (a *agent) answerForHeldCopy(vmID uint64, command *nodepb.HostCommand, repl
 	return true
 }
 
+func (a *agent) newHeldCopyError() error {
+	return fmt.Errorf("the VM's record on %s is damaged, and its copy there is held", a.machineConfig.Host)
+}
+
 // checkRecordIntact returns an error if the host must refuse all grants of the VM.
 func (a *agent) checkRecordIntact(vmID uint64) error {
+	if _, isHeld := a.heldCopies.Load(vmID); isHeld {
+		return a.newHeldCopyError()
+	}
 	if _, err := os.Lstat(a.runtime.getRecordPath(vmID) + damagedSuffix); !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("the VM's record on %s was damaged, so that host refuses the VM until it reboots", a.machineConfig.Host))
 	}

@@ -32,10 +32,15 @@ func openHeartbeat(runtimePath string) (*heartbeat, error) {
 	if err != nil {
 		return nil, err
 	}
-	h, now := &heartbeat{latestTime: (*atomic.Int64)(unsafe.Pointer(&mapping[0]))}, clock.Now()
+	return &heartbeat{latestTime: (*atomic.Int64)(unsafe.Pointer(&mapping[0]))}, nil
+}
+
+// start follows the commit point of any replacement.
+func (h *heartbeat) start(ctx context.Context) {
+	now := clock.Now()
 	// The file is new after a boot, and after an agent of release e5a5bb6.
 	h.previousProcessEnd = cmp.Or(time.Duration(h.latestTime.Swap(int64(now))), now)
-	return h, nil
+	go h.run(ctx)
 }
 
 func (h *heartbeat) run(ctx context.Context) {

@@ -2,16 +2,20 @@ package agent
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm/libvirt"
 	"drainless/internal/vmm/libvirt/daemon"
+	"drainless/internal/vmm/libvirt/domainxml"
 )
 
 const (
@@ -38,17 +42,33 @@ func (l *libvirtLink) createDriver(config Config) *libvirt.Driver {
 	return l.driver
 }
 
-// start follows the restore of the VMs, so that no hook finds one missing.
-func (l *libvirtLink) start(ctx context.Context) error {
+// checkSocketDirectory precedes the commit point of a replacement, which start follows.
+func (l *libvirtLink) checkSocketDirectory() error {
+	if err := unix.Access(domainxml.SocketDirectory, unix.W_OK|unix.X_OK); l.isEnabled && err != nil {
+		return fmt.Errorf("--libvirt-uri needs the directory %s of the package drainless-libvirt: %w", domainxml.SocketDirectory, err)
+	}
+	return nil
+}
+
+// start follows the restore of the VMs, so that no hook finds one missing. The VMs' disks do not depend on its success.
+func (l *libvirtLink) start(ctx context.Context, logger *slog.Logger) {
 	go func() {
 		for clock.Sleep(ctx, domainListInterval) == nil {
 			l.reportChange()
 		}
 	}()
-	if !l.isEnabled {
-		return nil
+	if !l.isEnabled || l.driver.Listen(ctx) == nil {
+		return
 	}
-	return l.driver.Listen(ctx)
+	go func() {
+		for clock.Sleep(ctx, startupRetryInterval) == nil {
+			err := l.driver.Listen(ctx)
+			if err == nil {
+				return
+			}
+			logger.Error("libvirt's hooks cannot reach this agent; retrying", "error", err)
+		}
+	}()
 }
 
 func (l *libvirtLink) sendRequest(request *nodepb.DomainRequest) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/handoff"
 )
@@ -17,9 +18,9 @@ import (
 const orphanRetryInterval = 5 * time.Second
 
 // restoreVMs adopts the copies that the records name, and starts to destroy all others.
-// It finishes before the agent answers anyone.
+// It finishes before the agent answers anyone. During a replacement, an error means that it has adopted nothing.
 func (a *agent) restoreVMs() (err error) {
-	if a.floors, err = loadFloorTable(filepath.Join(a.runtime.path, "floors")); err != nil {
+	if a.floors, err = loadFloorTable(a.runtime.getFloorTablePath()); err != nil {
 		return err
 	}
 	grantNumbersByVM, err := a.runtime.listVMs()
@@ -33,7 +34,7 @@ func (a *agent) restoreVMs() (err error) {
 	return group.Wait()
 }
 
-// restoreVM takes the grant numbers of the VM's copies.
+// restoreVM takes the grant numbers of the VM's copies. A record that it cannot use counts as damaged, so that it affects no other VM.
 func (a *agent) restoreVM(vmID uint64, grantNumbers []uint32) error {
 	path := a.runtime.getRecordPath(vmID)
 	contents, err := os.ReadFile(path)
@@ -41,28 +42,35 @@ func (a *agent) restoreVM(vmID uint64, grantNumbers []uint32) error {
 		// A record precedes its copy, and is compacted only once that may be destroyed.
 		if vmID != probeVMID && slices.ContainsFunc(grantNumbers, func(grantNumber uint32) bool {
 			_, err := os.Stat(filepath.Join(a.runtime.getCopyPath(vmID, grantNumber), assignmentFileName))
-			return err == nil && grantNumber >= a.floors.findRecord(vmID).GetGrantFloor()
+			return !isAbsent(err) && grantNumber >= a.floors.findRecord(vmID).GetGrantFloor()
 		}) {
-			return a.recoverDamagedVM(vmID, grantNumbers, err)
+			a.recoverDamagedVM(vmID, grantNumbers, err)
+		} else {
+			a.destroyOrphans(vmID, grantNumbers)
 		}
-		a.destroyOrphans(vmID, grantNumbers)
 		return nil
 	} else if err != nil {
-		return err
+		a.recoverDamagedVM(vmID, grantNumbers, err)
+		return nil
 	}
 	// Release 58714f6 kept no spare file, and wrote no end marker.
 	spare, err := os.Stat(path + temporarySuffix)
 	record, damage := parseRecordLog(contents, err == nil && spare.Size() >= idleLogBytes)
 	switch {
-	case errors.Is(damage, handoff.ErrNewerRecord):
+	case errors.Is(damage, handoff.ErrNewerRecord) && a.config.predecessor == nil: // A predecessor has named its version.
 		return fmt.Errorf("%s: %w", path, damage)
 	case damage == nil && record.VmId == vmID:
-		return a.restoreRecord(record, grantNumbers)
+		damage = a.restoreRecord(record, grantNumbers)
 	case damage == nil:
 		damage = fmt.Errorf("it names VM %s", formatID(record.VmId))
 	}
-	return a.recoverDamagedVM(vmID, grantNumbers, damage)
+	if damage != nil {
+		a.recoverDamagedVM(vmID, grantNumbers, damage)
+	}
+	return nil
 }
+
+func isAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) }
 
 func (a *agent) restoreRecord(record *handoff.Record, grantNumbers []uint32) error {
 	a.destroyOrphans(record.VmId, slices.DeleteFunc(slices.Clone(grantNumbers), func(grantNumber uint32) bool {

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -56,6 +57,10 @@ func openRuntimeDirectory(path, hostName string, isInUse bool) (*runtimeDirector
 		return nil, err
 	}
 	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	// The search for an earlier boot's processes compares path with their working directories.
+	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return nil, err
 	}
 	lock, err := os.Open(path)
@@ -112,6 +117,18 @@ func (r *runtimeDirectory) inheritLock(lock *os.File) error {
 	r.lock, lock = lock, r.lock
 	return errors.Join(lock.Close(), unix.Flock(int(r.lock.Fd()), unix.LOCK_SH), unix.Flock(int(r.lock.Fd()), unix.LOCK_EX))
 }
+
+// checkAccess returns an error if a step after the commit point of a replacement would fail for a file of the whole host.
+func (r *runtimeDirectory) checkAccess() error {
+	_, floorsErr := os.ReadFile(r.getFloorTablePath())
+	if errors.Is(floorsErr, fs.ErrNotExist) {
+		floorsErr = nil
+	}
+	_, listErr := r.listVMs()
+	return errors.Join(floorsErr, listErr, os.NewSyscallError("write access to boot", unix.Access(filepath.Join(r.path, "boot"), unix.W_OK)))
+}
+
+func (r *runtimeDirectory) getFloorTablePath() string { return filepath.Join(r.path, "floors") }
 
 func (r *runtimeDirectory) getRecordPath(vmID uint64) string {
 	return filepath.Join(r.path, "records", strconv.FormatUint(vmID, 16))

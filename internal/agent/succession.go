@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"drainless/internal/agent/replacement"
 	"drainless/internal/agent/volume"
 	"drainless/internal/handoff"
+	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
@@ -33,13 +35,15 @@ const (
 	maxPreparationCount = 2
 	// keptDisksAdoptionDelay lets the replays complete before a VMM's main loop gets the commands of an adoption.
 	keptDisksAdoptionDelay = 100 * time.Millisecond
+	startupRetryInterval   = time.Second
 )
 
 // succession is what an agent has from the one that it has replaced. The zero value has nothing.
 type succession struct {
 	// predecessorExit is closed once the predecessor has exited. It is nil without one.
 	predecessorExit chan struct{}
-	// copies maps the path of a copy to its *inheritedCopy, until its VMM is adopted or destroyed.
+	// copies maps the base name of a copy's directory to its *inheritedCopy, until its VMM is adopted
+	// or destroyed. The two agents may have different paths for the runtime directory.
 	copies sync.Map
 	// pendingConnections counts the connections that no back end has restored yet.
 	pendingConnections sync.WaitGroup
@@ -115,7 +119,25 @@ func (a *agent) takeOver(ctx context.Context, predecessor *replacement.Predecess
 		predecessor.WaitForExit()
 		close(s.predecessorExit)
 	}()
-	return a.runtime.inheritLock(lock)
+	if err := a.runtime.inheritLock(lock); err != nil {
+		a.logger.Warn("could not convert the runtime directory's lock", "error", err)
+	}
+	return nil
+}
+
+// runStartupStep runs a step that follows the commit point of any replacement. The guests
+// then have no other agent, so it repeats a step that fails instead of ending this one.
+func (a *agent) runStartupStep(ctx context.Context, step func() error) error {
+	for {
+		err := step()
+		if err == nil || a.config.predecessor == nil {
+			return err
+		}
+		a.logger.Error("a step of the agent's start has failed; retrying", "error", err)
+		if clock.Sleep(ctx, startupRetryInterval) != nil {
+			return err
+		}
+	}
 }
 
 // prepareSuccession opens the store links, and fails if this agent could do less than its predecessor.
@@ -128,6 +150,9 @@ func (a *agent) prepareSuccession(ctx context.Context, offer replacement.Offer) 
 	}
 	if err := a.config.Credentials.CheckOwnRevocation(); err != nil {
 		return fmt.Errorf("--pki-directory: %w", err)
+	}
+	if err := a.runtime.checkAccess(); err != nil {
+		return fmt.Errorf("--runtime-directory %s: %w", a.runtime.path, err)
 	}
 	a.succession.isPreparing.Store(true)
 	defer a.succession.isPreparing.Store(false)
@@ -198,7 +223,7 @@ func (a *agent) prepareCopy(ctx context.Context, path string) error {
 }
 
 func (s *succession) addConnection(disk replacement.Disk, a *agent) {
-	value, _ := s.copies.LoadOrStore(disk.CopyPath, &inheritedCopy{})
+	value, _ := s.copies.LoadOrStore(filepath.Base(disk.CopyPath), &inheritedCopy{})
 	inherited := value.(*inheritedCopy)
 	s.pendingConnections.Add(1)
 	inherited.pending.Add(1)
@@ -215,7 +240,7 @@ func (s *succession) addConnection(disk replacement.Disk, a *agent) {
 
 // takeConnection implements volume.Directory.TakeConnection for the copy at path.
 func (s *succession) takeConnection(path string, slot int) *vhostuser.InheritedConnection {
-	if inherited, exists := s.copies.Load(path); exists {
+	if inherited, exists := s.copies.Load(filepath.Base(path)); exists {
 		if connection, exists := inherited.(*inheritedCopy).connections.LoadAndDelete(slot); exists {
 			return connection.(*vhostuser.InheritedConnection)
 		}
@@ -225,7 +250,7 @@ func (s *succession) takeConnection(path string, slot int) *vhostuser.InheritedC
 
 // finishCopy closes the connections of a copy that no back end has taken, and returns the number of restored ones.
 func (s *succession) finishCopy(path string) (restoredCount int) {
-	value, exists := s.copies.Load(path)
+	value, exists := s.copies.Load(filepath.Base(path))
 	if !exists {
 		return 0
 	}
@@ -237,7 +262,7 @@ func (s *succession) finishCopy(path string) (restoredCount int) {
 		}
 	}
 	inherited.pending.Wait()
-	s.copies.Delete(path)
+	s.copies.Delete(filepath.Base(path))
 	return int(inherited.restoredCount.Load())
 }
 

@@ -24,6 +24,9 @@ var ErrNeverRan = fmt.Errorf("%w, and its guest has not run", ErrNotRunning)
 // ErrPoweredOff reports that the VMM process has ended because its guest powered off.
 var ErrPoweredOff = fmt.Errorf("%w, since its guest has powered off", ErrNotRunning)
 
+// ErrIncomplete reports that a guest can never run, because it lacks part of its state.
+var ErrIncomplete = errors.New("the guest's incoming migration has not finished")
+
 // ErrIncompatible marks an error that this host will repeat for this VM.
 var ErrIncompatible = errors.New("the host is incompatible with the VM")
 
@@ -45,6 +48,8 @@ type Capabilities struct {
 	CanExceedQueueDepth bool
 	// CanLoseNotifications is true if the guest's barriers are no barriers of the host.
 	CanLoseNotifications bool
+	// LoadsWithoutProcess is true if an incoming migration finishes while the VMM is frozen.
+	LoadsWithoutProcess bool
 }
 
 // CheckHandoffOptions returns an error if no attempt with options can succeed.
@@ -138,7 +143,8 @@ type Instance interface {
 type Process interface {
 	// Resume starts the queues and the vCPUs, and returns once the guest has
 	// taken a step. It is idempotent, and is ordered after an earlier pause even
-	// if that was cancelled. It returns ErrNeverRan only with proof.
+	// if that was cancelled. It returns ErrNeverRan only with proof. The caller repeats
+	// it after any error but ErrNotRunning and ErrIncomplete.
 	Resume(ctx context.Context) error
 	// ForbidFirstStep keeps a guest that has not run since the Launch or Adopt from
 	// running, even for a Resume in progress, and reports whether it came in time. The
@@ -173,6 +179,7 @@ type Migrator interface {
 	Migrate(ctx context.Context, stream Stream, options MigrationOptions) error
 	// EndMigration follows each Migrate, once the attempt is decided. It ends dirty
 	// tracking and throttling. After Stream.ConfirmPause, only Resume runs the guest.
+	// The caller repeats it like Resume.
 	EndMigration(ctx context.Context) error
 	// GetSelfPauseTime returns when an adopted VMM paused its guest by itself for a
 	// migration, or the zero time.

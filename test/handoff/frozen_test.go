@@ -68,6 +68,29 @@ func TestDestinationGuestThatFreezesBeforeItsFirstStepCausesRollback(t *testing.
 	require.Empty(t, c.FinishAndCheck().LostGuests)
 }
 
+func TestGuestThatFreezesInThePrecopyIsRefusedWithoutAPause(t *testing.T) {
+	t.Parallel()
+	for name, side := range map[string]apiv1.FailureSide{"source": handoff.SideSource, "destination": handoff.SideDestination} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.StartLoaded(t, cluster.Config{})
+			sourcePID := c.FindGuestPID()
+			c.OnPhase(fault.PhasePrecopy, func() {
+				pid := sourcePID
+				if side == handoff.SideDestination {
+					pid = c.FindGuestPID(sourcePID)
+				}
+				clustertest.FreezeProcess(t, pid)
+			})
+			migration := c.WaitForMigration(c.StartMigration("host-1", clustertest.WaitTimeout), apiv1.MigrationState_MIGRATION_STATE_REFUSED)
+			clustertest.RequireTransientFailure(t, migration, side, handoff.ErrVMMTimeout.Error())
+			clustertest.ThawProcess(t, sourcePID)
+			c.RequireProgress()
+			require.Empty(t, c.FinishAndCheck().LostGuests)
+		})
+	}
+}
+
 func TestForcedStopKillsAFrozenGuest(t *testing.T) {
 	t.Parallel()
 	stopGracefully := func(c *clustertest.LoadedFixture) {

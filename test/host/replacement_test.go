@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/replacement"
@@ -20,6 +23,7 @@ import (
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/fault"
+	"drainless/internal/vmm/libvirt/domainxml"
 )
 
 var replacementSteps = []replacement.Step{
@@ -129,17 +133,58 @@ func TestBadSettingsLeaveTheAgentServing(t *testing.T) {
 	c := startReplacementFixture(t)
 	host, other := c.GetNode("host-0"), c.GetNode("host-1")
 	pid := host.GetPID()
-	for flag, expectedError := range map[string]string{
+	expectedErrors := map[string]string{
 		"--max-pause=-1s":                               "expected a positive duration",
 		"--listen=" + other.Address:                     "address already in use",
 		"--metrics-listen=" + other.Address:             "address already in use",
 		"--pki-directory=" + other.CredentialsDirectory: `it belongs to host "host-0"`,
 		"--runtime-directory=" + t.TempDir():            "no running agent can be replaced",
-	} {
+	}
+	if _, err := os.Stat(domainxml.SocketDirectory); err != nil {
+		expectedErrors["--libvirt-uri=qemu+tls://host-0/system"] = "needs the directory"
+	}
+	for flag, expectedError := range expectedErrors {
 		require.ErrorContains(t, host.Replace(c.Context, flag), expectedError)
 		require.Equal(t, pid, host.GetPID())
 	}
 	require.Zero(t, countLogLines(t, host, "passing the guests"))
+	c.MigrateAndWait("host-1")
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
+
+func TestReplacementThroughASymbolicLinkKeepsConnections(t *testing.T) {
+	t.Parallel()
+	c := startReplacementFixture(t)
+	host := c.GetNode("host-0")
+	linkPath := filepath.Join(filepath.Dir(host.RuntimeDirectory), "link")
+	require.NoError(t, os.Symlink(host.RuntimeDirectory, linkPath))
+	require.NoError(t, host.Replace(c.Context, "--runtime-directory="+linkPath))
+	c.RequireProgress()
+	require.Zero(t, countLogLines(t, host, "must reconnect"))
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
+
+// Each file becomes unusable after the successor's checks, and a host's file becomes usable again once the successor has failed on it.
+func TestErrorsAfterTheCommitPointLeaveTheSuccessorServing(t *testing.T) {
+	t.Parallel()
+	c := startReplacementFixture(t)
+	host := c.GetNode("host-0")
+	for index, name := range []string{"floors", "boot", fmt.Sprintf("records/%x", c.GetVM(clustertest.VMName).Spec.Id)} {
+		path := filepath.Join(host.RuntimeDirectory, name)
+		failureCount := countLogLines(t, host, "start has failed")
+		c.actions.Store(replacement.StepSuspended, func() {
+			assert.NoError(t, errors.Join(os.Rename(path, path+".saved"), os.Mkdir(path, 0o700)))
+		})
+		replaced := make(chan error, 1)
+		go func() { replaced <- host.Replace(c.Context) }()
+		if isHostFile := index < 2; isHostFile {
+			c.WaitUntil("the successor fails on "+name, func() bool { return countLogLines(t, host, "start has failed") > failureCount })
+			require.NoError(t, unix.Renameat2(unix.AT_FDCWD, path+".saved", unix.AT_FDCWD, path, unix.RENAME_EXCHANGE))
+		}
+		require.NoError(t, <-replaced)
+		c.waitForOneAgent(host)
+		c.RequireProgress()
+	}
 	c.MigrateAndWait("host-1")
 	require.Empty(t, c.FinishAndCheck().LostGuests)
 }

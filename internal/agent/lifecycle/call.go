@@ -15,6 +15,8 @@ type call struct {
 	ctx context.Context
 	// timeout, if not zero, covers the wait and the work, and ends them with handoff.ErrVMMTimeout.
 	timeout time.Duration
+	// onTimeout runs at the timeout, even if the call has ended. It may be nil.
+	onTimeout func()
 	// needsGuest waits for the launch or adoption, and fails if that has failed.
 	needsGuest bool
 	// isReady is a further condition for the start. It may be nil.
@@ -34,7 +36,9 @@ func (i *Instance) addCall(c *call) {
 		var cancel context.CancelCauseFunc
 		c.ctx, cancel = context.WithCancelCause(c.ctx)
 		i.host.Scheduler.Schedule(c.timeout, func() {
-			cancel(handoff.ErrVMMTimeout)
+			if cancel(handoff.ErrVMMTimeout); c.onTimeout != nil {
+				c.onTimeout()
+			}
 			i.startCalls()
 		})
 	}

@@ -18,7 +18,7 @@ func BindCommand(hostName string, command *nodepb.HostCommand, reply handoff.Rep
 				reply(handoff.NewReply(fmt.Errorf("the VM is not running on %s", hostName)))
 				return
 			}
-			current.controlGuest(body.ControlGuest, nil, func(status *apiv1.GuestStatus, err error) {
+			current.controlGuest(body.ControlGuest, func(status *apiv1.GuestStatus, err error) {
 				answer := handoff.NewReply(err)
 				answer.GuestStatus = status
 				reply(answer)

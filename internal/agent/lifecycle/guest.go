@@ -7,11 +7,15 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/agent/task"
 	"drainless/internal/handoff"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
 )
+
+// commandRetryInterval is short, because the guest is paused meanwhile.
+const commandRetryInterval = 100 * time.Millisecond
 
 // Resume implements handoff.Copy.
 func (i *Instance) Resume(done func(error)) {
@@ -21,7 +25,7 @@ func (i *Instance) Resume(done func(error)) {
 		isReady:    func() bool { return !i.isAbortingResume && (i.outgoing == nil || !i.outgoing.isMigrating) },
 		isInPause:  true,
 		begin:      func() { i.volumes.PermitStarts() },
-		work:       func(ctx context.Context) error { return i.guest.Resume(ctx) },
+		work:       func(ctx context.Context) error { return i.retryUntilExit(ctx, "resume the guest", i.guest.Resume) },
 		done: func(err error) {
 			i.isResuming = false
 			i.restorePriority()
@@ -34,6 +38,21 @@ func (i *Instance) Resume(done func(error)) {
 			done(err)
 		},
 	})
+}
+
+// retryUntilExit is work that repeats an idempotent command until it succeeds, the VMM has exited or
+// ctx ends. A live VMM may have the only copy of the guest, so its error must not end that copy. The
+// repetitions stay inside one call, which keeps them from following a later pause.
+func (i *Instance) retryUntilExit(ctx context.Context, action string, command func(context.Context) error) error {
+	for {
+		hasExited := task.PollSignal(i.guest.Exited())
+		err := command(ctx)
+		if err == nil || hasExited || ctx.Err() != nil || errors.Is(err, vmm.ErrNotRunning) || errors.Is(err, vmm.ErrIncomplete) {
+			return err
+		}
+		i.host.Logger.Error("could not "+action+"; retrying", "error", err)
+		i.host.Scheduler.WaitForSignal(ctx, i.guest.Exited(), commandRetryInterval)
+	}
 }
 
 // hasNeverRun is the check against a second resume: once it is true, a released
@@ -115,16 +134,47 @@ func (i *Instance) isOutsideHandoff() bool {
 	return i.outgoing == nil && !i.isResuming && !i.isUpdatingSegments
 }
 
-func (i *Instance) controlGuest(request *nodepb.ControlCopy, isReady func() bool, done func(*apiv1.GuestStatus, error)) {
+func (i *Instance) controlGuest(request *nodepb.ControlCopy, done func(*apiv1.GuestStatus, error)) {
+	if request.Action == apiv1.GuestAction_GUEST_ACTION_UNSPECIFIED {
+		i.requestStatus(func() bool { return true }, done)
+		return
+	}
 	var status *apiv1.GuestStatus
 	i.addCall(&call{
 		timeout:    handoff.VMMTimeout,
 		needsGuest: true,
-		isReady:    isReady,
 		work: func(ctx context.Context) (err error) {
 			status, err = i.guest.ControlGuest(ctx, request)
 			return err
 		},
 		done: func(err error) { done(status, err) },
+	})
+}
+
+// requestStatus calls done within handoff.VMMTimeout. The VMM has at most one unanswered
+// request, even after that timeout, so that polling cannot fill the socket of a frozen one.
+func (i *Instance) requestStatus(isReady func() bool, done func(*apiv1.GuestStatus, error)) {
+	var status *apiv1.GuestStatus
+	var isSent, isDone bool
+	finish := func(status *apiv1.GuestStatus, err error) {
+		if !isDone {
+			isDone = true
+			done(status, err)
+		}
+	}
+	i.addCall(&call{
+		timeout:    handoff.VMMTimeout,
+		onTimeout:  func() { finish(nil, handoff.ErrVMMTimeout) },
+		needsGuest: true,
+		isReady:    func() bool { return !i.isStatusPending && isReady() },
+		begin:      func() { i.isStatusPending, isSent = true, true },
+		work: func(context.Context) (err error) {
+			status, err = i.guest.ControlGuest(i.ctx, &nodepb.ControlCopy{})
+			return err
+		},
+		done: func(err error) {
+			i.isStatusPending = i.isStatusPending && !isSent
+			finish(status, err)
+		},
 	})
 }

@@ -68,7 +68,8 @@ func (i *Instance) AcknowledgeChunks() (report []byte, err error) {
 	return i.guest.GetLoadReport(), err
 }
 
-// ConfirmQuorum implements migration.Incoming. It is called from work.
+// ConfirmQuorum implements migration.Incoming. It is called from work. It also waits for a
+// VMM whose freeze would otherwise show only after the release.
 func (i *Instance) ConfirmQuorum() <-chan error {
 	result := make(chan error, 1)
 	i.host.Scheduler.RunCallback(func() {
@@ -76,7 +77,14 @@ func (i *Instance) ConfirmQuorum() <-chan error {
 			result <- nil
 			return
 		}
-		i.volumes.ConfirmQuorum(func(err error) { result <- err })
+		needsStatus := i.host.Driver.GetCapabilities(i.assignment.Spec).LoadsWithoutProcess
+		i.volumes.ConfirmQuorum(func(err error) {
+			if err != nil || !needsStatus {
+				result <- err
+				return
+			}
+			i.requestStatus(func() bool { return true }, func(_ *apiv1.GuestStatus, err error) { result <- err })
+		})
 	})
 	return result
 }
@@ -114,7 +122,7 @@ func (i *Instance) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer 
 		DiskBaseline: i.sampler.getBaseline(),
 	})}
 	attemptID := command.Assignment.AttemptId
-	i.controlGuest(&nodepb.ControlCopy{}, i.isOutsideHandoff, func(_ *apiv1.GuestStatus, err error) {
+	i.requestStatus(i.isOutsideHandoff, func(_ *apiv1.GuestStatus, err error) {
 		if optionsErr := host.Driver.GetCapabilities(command.Assignment.Spec).CheckHandoffOptions(command.Options); optionsErr != nil {
 			err = &handoff.AttemptError{Side: handoff.SideSource, IsPermanent: true, Err: optionsErr}
 		}
@@ -160,7 +168,9 @@ func (o *outgoing) Stop() {
 func (o *outgoing) endMigration() {
 	i := o.instance
 	i.addCall(&call{
-		work: func(ctx context.Context) error { return i.guest.EndMigration(ctx) },
+		work: func(ctx context.Context) error {
+			return i.retryUntilExit(ctx, "end the migration", i.guest.EndMigration)
+		},
 		done: func(error) { i.outgoing = nil }, // It fails only if the VMM is gone.
 	})
 }

@@ -111,6 +111,8 @@ type Instance struct {
 	runningCallCount int
 
 	isIncoming, isRegistered, hasReceivedState, isResuming, isUpdatingSegments bool
+	// isStatusPending is true while the VMM has a request of requestStatus.
+	isStatusPending bool
 	// isAbortingResume is true during AbortResume, and isResumeAborted once that has come in time.
 	isAbortingResume, isResumeAborted bool
 	// wasFirstStepForbidden and isAdoptedBeforeHold are from the record of an adopted instance.

@@ -153,7 +153,7 @@ func (b *backend) stopDevice() {
 // handleGuestExit reacts to the end of the VMM's connections.
 func (b *backend) handleGuestExit() { b.stopDevice() }
 
-// violationLogger is the slog.Handler of an agent. No fault of the simulation explains a warning.
+// violationLogger is the slog.Handler of an agent. No fault of the simulation but errVMMCall explains a warning.
 type violationLogger struct {
 	slog.Handler
 	host *host
@@ -165,7 +165,7 @@ func (l violationLogger) Enabled(_ context.Context, level slog.Level) bool {
 
 func (l violationLogger) Handle(_ context.Context, record slog.Record) error {
 	for attribute := range record.Attrs {
-		if attribute.Key == "error" {
+		if err, _ := attribute.Value.Any().(error); attribute.Key == "error" && !errors.Is(err, errVMMCall) {
 			l.host.reportViolation(Internal, "%s logged %q: %v", l.host.name, record.Message, attribute.Value)
 		}
 	}

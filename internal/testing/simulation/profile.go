@@ -46,6 +46,8 @@ type profile struct {
 	hasWaves, sharesMachines, hasExternalEtcd bool
 	// hasLibvirtOrder selects libvirtInstance, and ignoresLease lets libvirt resume a source without the lease.
 	hasLibvirtOrder, ignoresLease bool
+	// hasFailingVMMCalls makes some messages to a live VMM fail.
+	hasFailingVMMCalls bool
 	// skipsQuorumChecks lets a test follow a defect until the guest sees it.
 	skipsQuorumChecks bool
 	// forcesWritesWhileSettling lets a test write while no fault is drawn.
@@ -114,5 +116,14 @@ const stripedSeedInterval = 10
 func drawStripedProfile(s *storetest.Scheduler) profile {
 	p := drawProfile(s)
 	p.isStriped, p.hasDiskRecovery = true, false
+	return p
+}
+
+// One seed in failingVMMSeedInterval has failing VMM calls. It is odd, so that both orders of events have them.
+const failingVMMSeedInterval = 23
+
+func drawFailingVMMProfile(s *storetest.Scheduler) profile {
+	p := drawProfile(s)
+	p.hasFailingVMMCalls = true
 	return p
 }

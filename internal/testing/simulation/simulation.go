@@ -109,6 +109,9 @@ func selectProfile(seed uint64) func(*storetest.Scheduler) profile {
 	if seed%stripedSeedInterval == 0 {
 		return drawStripedProfile
 	}
+	if seed%failingVMMSeedInterval == 0 {
+		return drawFailingVMMProfile
+	}
 	return drawProfile
 }
 

@@ -99,10 +99,22 @@ func (i *instance) waitForProcess(ctx context.Context, delay time.Duration) erro
 		switch {
 		case g.isKilled:
 			return vmm.ErrNotRunning
-		case ctx.Err() != nil || g.thawTime <= g.Now():
+		case ctx.Err() != nil:
 			return ctx.Err()
+		case g.thawTime <= g.Now():
+			return i.drawCallError()
 		}
 	}
+}
+
+var errVMMCall = errors.New("the simulated VMM has refused a command")
+
+func (i *instance) drawCallError() error {
+	if g := i.guest; g.profile.hasFailingVMMCalls && !g.faults.isSettling && g.DrawChance(0.02) {
+		g.incrementCount("vmm.call-failed")
+		return errVMMCall
+	}
+	return nil
 }
 
 func (i *instance) Resume(ctx context.Context) error {
@@ -134,7 +146,6 @@ func (i *instance) resumeGuest(ctx context.Context) error {
 	default:
 		steps = []func(){boot, g.backend.startDevice, g.resume}
 	}
-	i.isAdopted = false
 	for _, step := range steps {
 		if err := i.waitForProcess(ctx, 0); err != nil {
 			return err
@@ -144,6 +155,7 @@ func (i *instance) resumeGuest(ctx context.Context) error {
 			g.reachPhase(phaseRunning)
 		}
 	}
+	i.isAdopted = false
 	return i.waitForProcess(ctx, 0)
 }
 
@@ -260,8 +272,9 @@ func (i *instance) sendPages(ctx context.Context, stream vmm.Stream) error {
 
 func (i *instance) EndMigration(ctx context.Context) error {
 	if i.guest.selfPause = nil; i.canUndoPause && !i.guest.isRunning {
-		i.canUndoPause = false
-		return i.resumeGuest(ctx)
+		err := i.resumeGuest(ctx)
+		i.canUndoPause = err != nil
+		return err
 	}
 	return nil
 }

@@ -146,8 +146,12 @@ func (i *instance) ForbidFirstStep() bool {
 		return false
 	}
 	// The main thread runs `cont`. Unlike SIGSTOP, this hold survives a SIGCONT from outside
-	// before the kill. It fails if the pid is unknown, or a security module forbids it.
-	decideHold, _ := trace.HoldThread(i.threads.pid)
+	// before the kill. It fails if the pid is unknown, or a security module forbids it. The
+	// kill could then follow a step of the only copy, so the guest waits for its QEMU instead.
+	decideHold, err := trace.HoldThread(i.threads.pid)
+	if err != nil {
+		return false
+	}
 	if signalProcess(i.directory, syscall.SIGSTOP) != nil {
 		decideHold(true)
 		return false

@@ -39,8 +39,6 @@ const (
 	runStatePrelaunch = "prelaunch"
 )
 
-var errIncomingUnfinished = errors.New("the guest's incoming migration has not finished")
-
 // instance implements vmm.Instance.
 type instance struct {
 	*guestState
@@ -270,7 +268,7 @@ func (i *instance) resumeGuest(ctx context.Context) error {
 	isIncomplete, isAdopted, previous := i.isIncomplete, i.isAdopted, i.outgoing
 	i.mutex.Unlock()
 	if isIncomplete {
-		return errIncomingUnfinished
+		return vmm.ErrIncomplete
 	}
 	// A migration that outlived `cont` could still complete, and stop the guest.
 	if previous != nil {

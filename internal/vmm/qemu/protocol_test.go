@@ -159,7 +159,7 @@ func TestLastStateIsRelayedBeforeSendFinal(t *testing.T) {
 func TestIncompleteCopyNeverGetsCont(t *testing.T) {
 	i, q := newScriptedInstance(t)
 	i.isIncomplete, i.incoming = true, &incoming{instance: i}
-	require.ErrorIs(t, i.Resume(t.Context()), errIncomingUnfinished)
+	require.ErrorIs(t, i.Resume(t.Context()), vmm.ErrIncomplete)
 	require.ErrorContains(t, i.incoming.finish(t.Context()), "has not ended")
 	require.Empty(t, q.getChanges())
 }

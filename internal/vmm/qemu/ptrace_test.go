@@ -55,3 +55,14 @@ func TestForbiddenFirstStepSurvivesSIGCONT(t *testing.T) {
 	_, err = output.Read(make([]byte, 1))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
+
+func TestFirstStepIsNotForbiddenWithoutPtrace(t *testing.T) {
+	i, _, _ := startEchoProcess(t)
+	// A process has one tracer, so this hold makes the next one fail.
+	if decide, err := trace.HoldThread(i.threads.pid); err == nil {
+		defer decide(true)
+	}
+	require.False(t, i.ForbidFirstStep())
+	i.threads.pid = 0
+	require.False(t, i.ForbidFirstStep())
+}

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"drainless/internal/platform/rawsocket"
 	"drainless/internal/vmm"
 )
 
@@ -54,8 +55,9 @@ type qmpClient struct {
 	ended  chan struct{}
 	endErr error
 
-	writeMutex sync.Mutex
-	mutex      sync.Mutex
+	// writeSlot admits one writer at a time.
+	writeSlot chan struct{}
+	mutex     sync.Mutex
 	// lastID starts at a random value, because a reply to an earlier agent's
 	// command can arrive on this connection.
 	lastID  uint64
@@ -63,7 +65,7 @@ type qmpClient struct {
 }
 
 func newQMPClient(socket *net.UnixConn) *qmpClient {
-	return &qmpClient{socket: socket, ended: make(chan struct{}), lastID: rand.Uint64N(1 << 52), waiters: map[uint64]chan<- qmpMessage{}}
+	return &qmpClient{socket: socket, ended: make(chan struct{}), writeSlot: make(chan struct{}, 1), lastID: rand.Uint64N(1 << 52), waiters: map[uint64]chan<- qmpMessage{}}
 }
 
 // readMessages delivers replies and events until the connection ends.
@@ -136,7 +138,7 @@ func (c *qmpClient) executeWithFile(ctx context.Context, command string, argumen
 	if arguments != nil {
 		request["arguments"] = arguments
 	}
-	err := c.writeRequest(request, file)
+	err := c.writeRequest(ctx, request, file)
 	if err == nil {
 		err = c.waitForReply(ctx, replies, result)
 	}
@@ -146,7 +148,7 @@ func (c *qmpClient) executeWithFile(ctx context.Context, command string, argumen
 	return nil
 }
 
-func (c *qmpClient) writeRequest(request object, file *os.File) error {
+func (c *qmpClient) writeRequest(ctx context.Context, request object, file *os.File) error {
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return err
@@ -155,11 +157,18 @@ func (c *qmpClient) writeRequest(request object, file *os.File) error {
 	if file != nil {
 		ancillary = syscall.UnixRights(int(file.Fd()))
 	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	// A request is far smaller than a socket buffer, so it is written whole.
+	select {
+	case c.writeSlot <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-c.writeSlot }()
+	defer rawsocket.InterruptOnCancel(ctx, c.socket.SetWriteDeadline)()
+	// A request is far smaller than a socket buffer, so it is written whole or not at all.
 	_, _, err = c.socket.WriteMsgUnix(encoded, ancillary, nil)
-	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return ctx.Err()
+	} else if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
 		return vmm.ErrNotRunning
 	}
 	return err

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -78,7 +77,7 @@ func (c *connection) exchange(ctx context.Context, command control.Command, argu
 	if err != nil {
 		return control.Status{}, 0, err
 	}
-	defer c.interruptOnCancel(ctx)()
+	defer rawsocket.InterruptOnCancel(ctx, c.socket.SetReadDeadline)()
 	for {
 		received, err := rawsocket.Receive(c.socket, c.replyBuffer[:], ancillary)
 		if err != nil && ctx.Err() != nil {
@@ -97,21 +96,6 @@ func (c *connection) exchange(ctx context.Context, command control.Command, argu
 			err = errors.New(reply.Reason)
 		}
 		return reply.Status, received.AncillaryBytes, err
-	}
-}
-
-// interruptOnCancel makes reads fail when ctx ends, until stop is called.
-func (c *connection) interruptOnCancel(ctx context.Context) (stop func()) {
-	interrupted := make(chan struct{})
-	cancel := context.AfterFunc(ctx, func() {
-		_ = c.socket.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed socket.
-		close(interrupted)
-	})
-	return func() {
-		if !cancel() {
-			<-interrupted
-			_ = c.socket.SetReadDeadline(time.Time{})
-		}
 	}
 }
 

@@ -32,7 +32,7 @@ func New(config Config) vmm.Driver { return &driver{config: config} }
 
 // GetCapabilities implements vmm.Driver.
 func (d *driver) GetCapabilities(*apiv1.VmSpec) vmm.Capabilities {
-	return vmm.Capabilities{Name: "the stand-in", CanDrain: true}
+	return vmm.Capabilities{Name: "the stand-in", CanDrain: true, LoadsWithoutProcess: true}
 }
 
 // GetExtraDiskFeatures implements vmm.Driver.

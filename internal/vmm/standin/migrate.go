@@ -2,12 +2,15 @@ package standin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
+	"drainless/internal/handoff"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/precopy"
+	"drainless/internal/vmm/standin/control"
 )
 
 // The last pages may take this share of the pause deadline.
@@ -27,6 +30,9 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err := o.checkLoadReport(stream); err != nil {
 		return err
 	}
+	if err := i.checkResponsive(ctx); err != nil {
+		return err
+	}
 	if err := convergeForPause(ctx, copier, stream); err != nil {
 		return err
 	}
@@ -34,6 +40,16 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		return fmt.Errorf("pause the guest: %w", err)
 	}
 	return o.SendFinal(ctx)
+}
+
+// checkResponsive finds a guest that has frozen in the first round, which the agent copies without it.
+func (i *instance) checkResponsive(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, handoff.VMMTimeout, handoff.ErrVMMTimeout)
+	defer cancel()
+	if _, err := i.connection.call(ctx, control.GetStatus, 0); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 func convergeForPause(ctx context.Context, copier *precopy.Copier, stream vmm.Stream) error {
