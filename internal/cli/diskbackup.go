@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -36,27 +37,21 @@ func checkExportTarget(path string, overwrite bool) error {
 	return nil
 }
 
-// loadBase returns nil for a full export. It needs only the base's manifest, but protects what exists of its chain from path.
-func (e *snapshotExport) loadBase(path string) (*image.Backup, error) {
+// loadBases returns nil for a full export. It needs only the base's manifest, but checks what exists of its chain, and protects that from path.
+func (e *snapshotExport) loadBases(path string) ([]*image.Backup, error) {
 	if e.basePath == "" {
 		return nil, nil
 	}
-	base, err := image.LoadBackup(e.basePath)
+	chain, err := image.LoadPartialChain(e.basePath)
 	if err != nil {
 		return nil, FormatUsageError("--since: %w", err)
 	}
-	for member, visited := base, map[string]bool{}; err == nil && !visited[member.Path]; {
+	for _, member := range chain {
 		if shared := findSharedFile(member.Path, path); shared != "" {
 			return nil, FormatUsageError("the export would build on %s, so it cannot replace that file", shared)
 		}
-		if visited[member.Path] = true; member.Base != nil {
-			var basePath string
-			if basePath, err = member.GetBasePath(); err == nil {
-				member, err = image.LoadBackup(basePath)
-			}
-		}
 	}
-	return base, nil
+	return chain, nil
 }
 
 // findSharedFile returns the image or manifest of the export at basePath that an export to path would replace, or "".
@@ -79,7 +74,7 @@ func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, d
 	if err := checkExportTarget(path+image.ManifestSuffix, overwrite); err != nil {
 		return err
 	}
-	base, err := e.loadBase(path)
+	bases, err := e.loadBases(path)
 	if err != nil {
 		return err
 	}
@@ -90,8 +85,8 @@ func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, d
 	backup := &image.Backup{Path: path, Manifest: image.Manifest{
 		DiskID: vdisk.ID(grant.DiskId).String(), DiskName: diskName, SnapshotName: e.snapshotName, SizeBytes: int64(grant.SizeBytes), Generation: grant.Generation,
 	}}
-	if base != nil {
-		if err := backup.SetBase(base); err != nil {
+	if bases != nil {
+		if err := backup.SetBase(bases); err != nil {
 			return FormatUsageError("--since: %w", err)
 		}
 	}
@@ -109,7 +104,7 @@ func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, d
 	return PrintResult(command, result, "%s", describe(command.Context()))
 }
 
-// writeBackup replaces the image and then its manifest. After a crash between the two, the checksum shows the mismatch.
+// writeBackup replaces the image and its manifest. After a crash between the two renames, the checksum shows the mismatch.
 func writeBackup(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantSnapshotResponse, backup *image.Backup, overwrite bool, progress *image.Progress) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -119,16 +114,13 @@ func writeBackup(ctx context.Context, client *apiclient.Client, grant *apiv1.Gra
 	if err != nil {
 		return err
 	}
-	var manifest []byte
-	if err := atomicfile.ReplaceDurably(backup.Path, func(file *os.File) (err error) {
-		if manifest, err = backup.Export(source, file, progress); err != nil {
+	return atomicfile.ReplaceFilesDurably([]string{backup.Path, backup.Path + image.ManifestSuffix}, func(files []*os.File) error {
+		manifest, err := backup.Export(source, files[0], progress)
+		if err != nil {
 			return err
 		}
-		return checkExportTarget(backup.Path, overwrite)
-	}); err != nil {
-		return err
-	}
-	return atomicfile.ReplaceDurably(backup.Path+image.ManifestSuffix, atomicfile.WriteBytes(manifest))
+		return cmp.Or(atomicfile.WriteBytes(manifest)(files[1]), checkExportTarget(backup.Path, overwrite))
+	})
 }
 
 func newDiskRestoreCommand() *cobra.Command {

@@ -58,7 +58,8 @@ func useDisk(command *cobra.Command, client *apiclient.Client, name string, sour
 	release := &apiv1.ReleaseDiskRequest{
 		DiskId: grant.Disk.Id, StoreState: disk.ExportState(), GrantNumber: grant.GrantNumber, IsImportComplete: source != nil && err == nil,
 	}
-	releaseCtx := ctx
+	// The release ends the grant, so a renewal that is refused from now on must not cancel it.
+	releaseCtx := command.Context()
 	if err != nil {
 		var cancel context.CancelFunc
 		releaseCtx, cancel = context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)

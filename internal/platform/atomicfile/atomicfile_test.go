@@ -60,3 +60,29 @@ func TestKilledWriterLeavesNoTemporaryFile(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "killed-export-leaves-temporary-file", violation)
 }
+
+func TestFilesThatBelongTogetherAreReplacedOnlyIfAllAreWritten(t *testing.T) {
+	directory := t.TempDir()
+	paths := []string{filepath.Join(directory, "image"), filepath.Join(directory, "manifest")}
+	replaceBoth := func(contents string, isLastClosed bool) error {
+		return ReplaceFilesDurably(paths, func(files []*os.File) error {
+			for _, file := range files {
+				require.NoError(t, WriteBytes([]byte(contents))(file))
+			}
+			if isLastClosed { // Its sync then fails, as for a delayed allocation on a full file system.
+				require.NoError(t, files[1].Close())
+			}
+			return nil
+		})
+	}
+	require.NoError(t, replaceBoth("old", false))
+	require.Error(t, replaceBoth("new", true))
+	for _, path := range paths {
+		contents, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, "old", string(contents))
+	}
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, len(paths))
+}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -32,6 +31,17 @@ type Manifest struct {
 	Generation    uint64 `json:"generation"`
 	Identity
 	Base *Base `json:"base,omitempty"`
+	// Chain and DataMap are absent from the manifests of release 0.4.0.
+	Chain ChainExtent `json:"chain,omitzero"`
+	// DataMap is the compressed dataMap of the snapshot.
+	DataMap []byte `json:"data_map,omitempty"`
+}
+
+// ChainExtent measures an overlay together with its bases.
+type ChainExtent struct {
+	Length int `json:"length"`
+	// PathBytes is the total length of the directories in the bases' paths.
+	PathBytes int `json:"path_bytes"`
 }
 
 // Identity tells the exports of one disk apart.
@@ -111,77 +121,19 @@ func LoadBackup(path string) (*Backup, error) {
 	return b, nil
 }
 
-// resolveDirectory returns the absolute directory of path without symbolic links, from which the kernel resolves "..".
-func resolveDirectory(path string) (string, error) {
-	directory, err := filepath.Abs(filepath.Dir(path))
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(directory)
-}
-
-// GetBasePath requires a base.
-func (b *Backup) GetBasePath() (string, error) {
-	directory, err := resolveDirectory(b.Path)
-	return filepath.Join(directory, b.Base.Path), err
-}
-
-// LoadChain reads the manifests of the export at path and of its bases, and returns them from the full export on.
-func LoadChain(path string) ([]*Backup, error) {
-	b, err := LoadBackup(path)
-	if err != nil {
-		return nil, err
-	}
-	chain, visited := []*Backup{b}, map[string]bool{}
-	for b.Base != nil {
-		basePath, err := b.GetBasePath()
-		if err != nil {
-			return nil, err
-		}
-		base, err := LoadBackup(basePath)
-		if err != nil {
-			return nil, fmt.Errorf("the base of %s: %w", b.Path, err)
-		}
-		if visited[basePath] || base.DiskID != b.DiskID || base.SizeBytes > b.SizeBytes || base.Checksum != b.Base.Checksum || !slices.Equal(base.Cuts, b.Base.Cuts) {
-			return nil, fmt.Errorf("%s is not the export on which %s builds", basePath, b.Path)
-		}
-		b, chain, visited[basePath] = base, append(chain, base), true
-	}
-	slices.Reverse(chain)
-	return chain, nil
-}
-
-// SetBase makes a new export incremental.
-func (b *Backup) SetBase(base *Backup) error {
-	switch {
-	case base.DiskID != b.DiskID:
-		return fmt.Errorf("%s is an export of disk %s with id %s, and not of %s with id %s", base.Path, base.DiskName, base.DiskID, b.DiskName, b.DiskID)
-	case base.Generation != b.Generation:
-		return fmt.Errorf("`disk recover` has changed disk %s since %s; start with a full export", b.DiskName, base.Path)
-	}
-	directory, err := resolveDirectory(b.Path)
-	baseDirectory, baseErr := resolveDirectory(base.Path)
-	if err := cmp.Or(err, baseErr); err != nil {
-		return err
-	}
-	relative, err := filepath.Rel(directory, baseDirectory)
-	// With a slash before any colon, QEMU does not take the path for a protocol.
-	b.base, b.Base = base, &Base{Path: "./" + filepath.Join(relative, filepath.Base(base.Path)), Identity: base.Identity}
-	return err
-}
-
 // Export writes source to file, which is empty, and returns the contents of the manifest.
 func (b *Backup) Export(source *Snapshot, file *os.File, progress *Progress) (manifest []byte, err error) {
 	var checksum blockChecksum
+	regions := newDataMap(b.SizeBytes)
 	if b.base == nil {
-		err = exportRaw(source, file, &checksum, progress)
+		err = exportRaw(source, file, &checksum, regions, progress)
 	} else {
-		err = b.exportOverlay(source, file, &checksum, progress)
+		err = b.exportOverlay(source, file, &checksum, regions, progress)
 	}
 	if err != nil {
 		return nil, err
 	}
-	b.FormatVersion, b.Checksum = manifestFormatVersion, checksum.String()
+	b.FormatVersion, b.Checksum, b.DataMap = manifestFormatVersion, checksum.String(), regions.encode()
 	for _, cut := range source.cuts {
 		b.Cuts = append(b.Cuts, fmt.Sprintf(cutFormat, uint64(cut.Epoch), cut.Sequence))
 	}
@@ -189,18 +141,19 @@ func (b *Backup) Export(source *Snapshot, file *os.File, progress *Progress) (ma
 	return append(manifest, '\n'), err
 }
 
-func exportRaw(source *Snapshot, file *os.File, checksum *blockChecksum, progress *Progress) error {
+func exportRaw(source *Snapshot, file *os.File, checksum *blockChecksum, regions *dataMap, progress *Progress) error {
 	if err := file.Truncate(int64(source.layout.DiskBytes)); err != nil {
 		return err
 	}
 	return source.copyChanges(make([]vdisk.Version, len(source.cuts)), func(offset, _ int64, data []byte) error {
 		checksum.addRange(offset, int64(len(data)), data)
+		regions.addData(offset, int64(len(data)))
 		_, err := file.WriteAt(data, offset)
 		return err
 	}, progress)
 }
 
-func (b *Backup) exportOverlay(source *Snapshot, file *os.File, checksum *blockChecksum, progress *Progress) error {
+func (b *Backup) exportOverlay(source *Snapshot, file *os.File, checksum *blockChecksum, regions *dataMap, progress *Progress) error {
 	bases, err := parseCuts(b.base.Cuts)
 	if err != nil || len(bases) != len(source.cuts) {
 		return cmp.Or(err, fmt.Errorf("%s has %d cuts, expected %d", b.base.Path, len(bases), len(source.cuts)))
@@ -209,10 +162,13 @@ func (b *Backup) exportOverlay(source *Snapshot, file *os.File, checksum *blockC
 	if err != nil {
 		return err
 	}
-	if err := source.copyChanges(bases, func(offset, length int64, data []byte) error {
+	if err := regions.loadBase(b.base.DataMap, b.base.SizeBytes); err != nil {
+		return fmt.Errorf("%s%s: data_map: %w", b.base.Path, ManifestSuffix, err)
+	}
+	if err := source.copyChanges(bases, regions.omitKnownZeros(func(offset, length int64, data []byte) error {
 		checksum.addRange(offset, length, data)
 		return writer.writeRange(offset, length, data)
-	}, progress); err != nil {
+	}), progress); err != nil {
 		return err
 	}
 	if b.base.Base == nil {
