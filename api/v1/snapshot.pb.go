@@ -726,7 +726,9 @@ type DiskClone struct {
 	// Why the latest attempt has failed, or none can start. Another follows unless has_failed is set.
 	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The disk stays incomplete until it is deleted.
-	HasFailed     bool `protobuf:"varint,7,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	HasFailed bool `protobuf:"varint,7,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	// The id of the new disk. If GetDiskClone returns another than CloneDisk did, the clone was deleted and its name reused.
+	DiskId        uint64 `protobuf:"fixed64,8,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (x *DiskClone) GetHasFailed() bool {
 	return false
 }
 
+func (x *DiskClone) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
 var File_api_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_api_v1_snapshot_proto_rawDesc = "" +
@@ -867,7 +876,7 @@ const file_api_v1_snapshot_proto_rawDesc = "" +
 	"\x13GetDiskCloneRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\xcd\x01\n" +
+	"timeout_ns\x18\x02 \x01(\x03R\ttimeoutNs\"\xe6\x01\n" +
 	"\tDiskClone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -879,7 +888,8 @@ const file_api_v1_snapshot_proto_rawDesc = "" +
 	"isComplete\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\a \x01(\bR\thasFailed*\x9e\x01\n" +
+	"has_failed\x18\a \x01(\bR\thasFailed\x12\x17\n" +
+	"\adisk_id\x18\b \x01(\x06R\x06diskId*\x9e\x01\n" +
 	"\rSnapshotState\x12\x1e\n" +
 	"\x1aSNAPSHOT_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17SNAPSHOT_STATE_CREATING\x10\x01\x12\x18\n" +

@@ -18,6 +18,7 @@ func newDiskCloneCommand() *cobra.Command {
 			return FormatUsageError("pass --snapshot; `snapshot create` takes one")
 		}
 		clone, err := client.CloneDisk(command.Context(), request)
+		diskID := clone.GetDiskId()
 		for previous := ""; err == nil && !clone.IsComplete; {
 			if clone.HasFailed {
 				return fmt.Errorf("disk %s stays incomplete, so delete it: %s", clone.Name, clone.Problem)
@@ -27,6 +28,10 @@ func newDiskCloneCommand() *cobra.Command {
 				previous = line
 			}
 			clone, err = client.GetDiskClone(command.Context(), &apiv1.GetDiskCloneRequest{Name: request.Name, TimeoutNs: int64(ProgressInterval)})
+			// A controller of release 0.4.0 returns no id.
+			if currentID := clone.GetDiskId(); diskID != 0 && currentID != 0 && currentID != diskID {
+				return fmt.Errorf("the clone was deleted, and another disk now has the name %s", request.Name)
+			}
 		}
 		if err != nil {
 			return err

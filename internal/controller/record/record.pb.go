@@ -161,8 +161,10 @@ type Lineage struct {
 	ConfirmationCode string `protobuf:"bytes,9,opt,name=confirmation_code,json=confirmationCode,proto3" json:"confirmation_code,omitempty"`
 	// The generation has not been open yet, so its witnesses may have a position of another.
 	IsNewGeneration bool `protobuf:"varint,10,opt,name=is_new_generation,json=isNewGeneration,proto3" json:"is_new_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The records_id and the last term_starts of the records that this generation has confirmed. A confirmation by release 0.4.0 has none.
+	Parent        *Lineage `protobuf:"bytes,11,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -263,6 +265,13 @@ func (x *Lineage) GetIsNewGeneration() bool {
 		return x.IsNewGeneration
 	}
 	return false
+}
+
+func (x *Lineage) GetParent() *Lineage {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
 }
 
 // Witness is a store node that saves the position of the records.
@@ -749,7 +758,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"originHash\x126\n" +
 	"\alineage\x18\a \x01(\v2\x1c.drainless.record.v1.LineageR\alineage\x124\n" +
 	"\x16takes_position_reports\x18\b \x01(\bR\x14takesPositionReports\x122\n" +
-	"\x15takes_steady_segments\x18\t \x01(\bR\x13takesSteadySegments\"\xab\x03\n" +
+	"\x15takes_steady_segments\x18\t \x01(\bR\x13takesSteadySegments\"\xe1\x03\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"records_id\x18\x01 \x01(\x06R\trecordsId\x12#\n" +
@@ -764,7 +773,8 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\adispute\x18\b \x01(\tR\adispute\x12+\n" +
 	"\x11confirmation_code\x18\t \x01(\tR\x10confirmationCode\x12*\n" +
 	"\x11is_new_generation\x18\n" +
-	" \x01(\bR\x0fisNewGeneration\"\xa4\x01\n" +
+	" \x01(\bR\x0fisNewGeneration\x124\n" +
+	"\x06parent\x18\v \x01(\v2\x1c.drainless.record.v1.LineageR\x06parent\"\xa4\x01\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -834,12 +844,13 @@ var file_internal_controller_record_record_proto_depIdxs = []int32{
 	1, // 0: drainless.record.v1.Leadership.lineage:type_name -> drainless.record.v1.Lineage
 	3, // 1: drainless.record.v1.Lineage.term_starts:type_name -> drainless.record.v1.TermStart
 	2, // 2: drainless.record.v1.Lineage.witnesses:type_name -> drainless.record.v1.Witness
-	5, // 3: drainless.record.v1.Request.console_input:type_name -> drainless.record.v1.ConsoleInput
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 3: drainless.record.v1.Lineage.parent:type_name -> drainless.record.v1.Lineage
+	5, // 4: drainless.record.v1.Request.console_input:type_name -> drainless.record.v1.ConsoleInput
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }

@@ -133,6 +133,7 @@ type Envelope struct {
 	// With a Hello: the node's certificate, as in pki.CertificateID.
 	CertificateSerialNumber  string `protobuf:"bytes,100,opt,name=certificate_serial_number,json=certificateSerialNumber,proto3" json:"certificate_serial_number,omitempty"`
 	CertificateNotBeforeUnix int64  `protobuf:"varint,101,opt,name=certificate_not_before_unix,json=certificateNotBeforeUnix,proto3" json:"certificate_not_before_unix,omitempty"`
+	CertificateAuthorityIds  string `protobuf:"bytes,102,opt,name=certificate_authority_ids,json=certificateAuthorityIds,proto3" json:"certificate_authority_ids,omitempty"`
 	// Without a body: the cause for which the leader refuses the node.
 	Refusal string `protobuf:"bytes,15,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Absent when the stream has ended, or must end.
@@ -221,6 +222,13 @@ func (x *Envelope) GetCertificateNotBeforeUnix() int64 {
 		return x.CertificateNotBeforeUnix
 	}
 	return 0
+}
+
+func (x *Envelope) GetCertificateAuthorityIds() string {
+	if x != nil {
+		return x.CertificateAuthorityIds
+	}
+	return ""
 }
 
 func (x *Envelope) GetRefusal() string {
@@ -586,14 +594,15 @@ const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12F\n" +
-	"\x11followed_position\x18\x10 \x01(\v2\x19.drainless.v1.LogPositionR\x10followedPosition\"\x81\x06\n" +
+	"\x11followed_position\x18\x10 \x01(\v2\x19.drainless.v1.LogPositionR\x10followedPosition\"\xbd\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12!\n" +
 	"\fhello_number\x18\b \x01(\x04R\vhelloNumber\x12:\n" +
 	"\x19certificate_serial_number\x18d \x01(\tR\x17certificateSerialNumber\x12=\n" +
-	"\x1bcertificate_not_before_unix\x18e \x01(\x03R\x18certificateNotBeforeUnix\x12\x18\n" +
+	"\x1bcertificate_not_before_unix\x18e \x01(\x03R\x18certificateNotBeforeUnix\x12:\n" +
+	"\x19certificate_authority_ids\x18f \x01(\tR\x17certificateAuthorityIds\x12\x18\n" +
 	"\arefusal\x18\x0f \x01(\tR\arefusal\x12>\n" +
 	"\fhost_message\x18\x04 \x01(\v2\x19.drainless.v1.HostMessageH\x00R\vhostMessage\x12>\n" +
 	"\fhost_command\x18\x05 \x01(\v2\x19.drainless.v1.HostCommandH\x00R\vhostCommand\x12A\n" +

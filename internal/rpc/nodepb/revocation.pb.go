@@ -98,9 +98,10 @@ type ExchangeRevocationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that the caller may lack.
 	Tokens [][]byte `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	// These describe the controller's whole list.
-	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	ListId        uint64 `protobuf:"fixed64,3,opt,name=list_id,json=listId,proto3" json:"list_id,omitempty"`
+	// These two describe the controller's whole list.
+	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	ListId uint64 `protobuf:"fixed64,3,opt,name=list_id,json=listId,proto3" json:"list_id,omitempty"`
+	// The caller now has that list's tokens below this count. Its next request gets the following ones.
 	TokenCount    uint32 `protobuf:"varint,4,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -110,11 +110,11 @@ func (m *Manager) watchClone(name string, diskID uint64, isImmediate bool) apica
 		case d == nil:
 			return nil, true, status.Errorf(codes.NotFound, "disk %q was deleted", name)
 		case !d.IsIncomplete:
-			return &apiv1.DiskClone{Name: name, SizeBytes: d.SizeBytes, DoneBytes: d.SizeBytes, IsComplete: true}, true, nil
+			return &apiv1.DiskClone{Name: name, DiskId: diskID, SizeBytes: d.SizeBytes, DoneBytes: d.SizeBytes, IsComplete: true}, true, nil
 		case c == nil:
 			return nil, true, apicall.NewStateError("disk %q is incomplete, and is no clone", name)
 		}
-		view := &apiv1.DiskClone{Name: name, SizeBytes: d.SizeBytes, DoneBytes: c.doneBytes, Problem: c.problem}
+		view := &apiv1.DiskClone{Name: name, DiskId: diskID, SizeBytes: d.SizeBytes, DoneBytes: c.doneBytes, Problem: c.problem}
 		if c.task != nil {
 			view.Store = c.task.store.name
 		}
