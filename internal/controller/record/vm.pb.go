@@ -203,11 +203,12 @@ type Vm struct {
 	StartGrantNumber uint32 `protobuf:"varint,70,opt,name=start_grant_number,json=startGrantNumber,proto3" json:"start_grant_number,omitempty"`
 	// The sources of superseded attempts, until a later copy holds the disks or the VM ends.
 	UnfencedSources []string `protobuf:"bytes,90,rep,name=unfenced_sources,json=unfencedSources,proto3" json:"unfenced_sources,omitempty"`
-	// The image in which libvirt has saved the last copy, and last_grant_number at that time. A later grant outdates it.
+	// The image in which libvirt has saved the last copy, and the grant up to which no later holder can write.
 	SavedImageId     uint64 `protobuf:"fixed64,150,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
 	SavedGrantNumber uint32 `protobuf:"varint,151,opt,name=saved_grant_number,json=savedGrantNumber,proto3" json:"saved_grant_number,omitempty"`
 	// nodepb.SavedImage.disk_states.
-	SavedDiskStates [][]byte `protobuf:"bytes,152,rep,name=saved_disk_states,json=savedDiskStates,proto3" json:"saved_disk_states,omitempty"`
+	SavedDiskStates [][]byte   `protobuf:"bytes,152,rep,name=saved_disk_states,json=savedDiskStates,proto3" json:"saved_disk_states,omitempty"`
+	SavedCopy       *SavedCopy `protobuf:"bytes,153,opt,name=saved_copy,json=savedCopy,proto3" json:"saved_copy,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -508,6 +509,67 @@ func (x *Vm) GetSavedDiskStates() [][]byte {
 	return nil
 }
 
+func (x *Vm) GetSavedCopy() *SavedCopy {
+	if x != nil {
+		return x.SavedCopy
+	}
+	return nil
+}
+
+// SavedCopy is the last copy that has ended with an image current. It applies only while
+// Vm.saved_image_id is image_id, so a controller that ignores it leaves no wrong value.
+type SavedCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ImageId       uint64                 `protobuf:"fixed64,1,opt,name=image_id,json=imageId,proto3" json:"image_id,omitempty"`
+	GrantNumber   uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedCopy) Reset() {
+	*x = SavedCopy{}
+	mi := &file_internal_controller_record_vm_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedCopy) ProtoMessage() {}
+
+func (x *SavedCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_record_vm_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedCopy.ProtoReflect.Descriptor instead.
+func (*SavedCopy) Descriptor() ([]byte, []int) {
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SavedCopy) GetImageId() uint64 {
+	if x != nil {
+		return x.ImageId
+	}
+	return 0
+}
+
+func (x *SavedCopy) GetGrantNumber() uint32 {
+	if x != nil {
+		return x.GrantNumber
+	}
+	return 0
+}
+
 type WaveArrival struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WaveId        uint64                 `protobuf:"fixed64,1,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
@@ -519,7 +581,7 @@ type WaveArrival struct {
 
 func (x *WaveArrival) Reset() {
 	*x = WaveArrival{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[2]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +593,7 @@ func (x *WaveArrival) String() string {
 func (*WaveArrival) ProtoMessage() {}
 
 func (x *WaveArrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[2]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +606,7 @@ func (x *WaveArrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveArrival.ProtoReflect.Descriptor instead.
 func (*WaveArrival) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WaveArrival) GetWaveId() uint64 {
@@ -578,7 +640,7 @@ type GrantRange struct {
 
 func (x *GrantRange) Reset() {
 	*x = GrantRange{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +652,7 @@ func (x *GrantRange) String() string {
 func (*GrantRange) ProtoMessage() {}
 
 func (x *GrantRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[3]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +665,7 @@ func (x *GrantRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRange.ProtoReflect.Descriptor instead.
 func (*GrantRange) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GrantRange) GetFirstNumber() uint32 {
@@ -635,7 +697,7 @@ type StopScope struct {
 
 func (x *StopScope) Reset() {
 	*x = StopScope{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +709,7 @@ func (x *StopScope) String() string {
 func (*StopScope) ProtoMessage() {}
 
 func (x *StopScope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[4]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +722,7 @@ func (x *StopScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopScope.ProtoReflect.Descriptor instead.
 func (*StopScope) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StopScope) GetStoppedGrantNumber() uint32 {
@@ -696,13 +758,15 @@ type StartRequest struct {
 	PresumedDownHosts []string `protobuf:"bytes,4,rep,name=presumed_down_hosts,json=presumedDownHosts,proto3" json:"presumed_down_hosts,omitempty"`
 	FailureCount      uint32   `protobuf:"varint,5,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	FailedHost        string   `protobuf:"bytes,6,opt,name=failed_host,json=failedHost,proto3" json:"failed_host,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Vm.saved_image_id, if that was current when the last nodepb.DomainRequest was accepted.
+	CurrentImageId uint64 `protobuf:"fixed64,150,opt,name=current_image_id,json=currentImageId,proto3" json:"current_image_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartRequest) Reset() {
 	*x = StartRequest{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +778,7 @@ func (x *StartRequest) String() string {
 func (*StartRequest) ProtoMessage() {}
 
 func (x *StartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[5]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +791,7 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
 func (*StartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StartRequest) GetRequestedHost() string {
@@ -772,6 +836,13 @@ func (x *StartRequest) GetFailedHost() string {
 	return ""
 }
 
+func (x *StartRequest) GetCurrentImageId() uint64 {
+	if x != nil {
+		return x.CurrentImageId
+	}
+	return 0
+}
+
 type StopRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Force       bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
@@ -787,7 +858,7 @@ type StopRequest struct {
 
 func (x *StopRequest) Reset() {
 	*x = StopRequest{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +870,7 @@ func (x *StopRequest) String() string {
 func (*StopRequest) ProtoMessage() {}
 
 func (x *StopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[6]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +883,7 @@ func (x *StopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
 func (*StopRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StopRequest) GetForce() bool {
@@ -862,7 +933,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +945,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[7]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +958,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveRequest) GetRequestId() uint64 {
@@ -942,7 +1013,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_controller_record_vm_proto_msgTypes[8]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1025,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_record_vm_proto_msgTypes[8]
+	mi := &file_internal_controller_record_vm_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1038,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_record_vm_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attempt) GetMigration() *v1.Migration {
@@ -1057,7 +1128,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xea\x0e\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xaa\x0f\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12<\n" +
@@ -1099,12 +1170,17 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x10unfenced_sources\x18Z \x03(\tR\x0funfencedSources\x12%\n" +
 	"\x0esaved_image_id\x18\x96\x01 \x01(\x06R\fsavedImageId\x12-\n" +
 	"\x12saved_grant_number\x18\x97\x01 \x01(\rR\x10savedGrantNumber\x12+\n" +
-	"\x11saved_disk_states\x18\x98\x01 \x03(\fR\x0fsavedDiskStates\x1a9\n" +
+	"\x11saved_disk_states\x18\x98\x01 \x03(\fR\x0fsavedDiskStates\x12>\n" +
+	"\n" +
+	"saved_copy\x18\x99\x01 \x01(\v2\x1e.drainless.record.v1.SavedCopyR\tsavedCopy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
 	"\r_max_throttleB\x19\n" +
-	"\x17_dirty_bytes_per_secondJ\x04\b@\x10A\"^\n" +
+	"\x17_dirty_bytes_per_secondJ\x04\b@\x10A\"I\n" +
+	"\tSavedCopy\x12\x19\n" +
+	"\bimage_id\x18\x01 \x01(\x06R\aimageId\x12!\n" +
+	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\"^\n" +
 	"\vWaveArrival\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
 	"\n" +
@@ -1118,7 +1194,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\tStopScope\x120\n" +
 	"\x14stopped_grant_number\x18\x01 \x01(\rR\x12stoppedGrantNumber\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\x127\n" +
-	"\x18other_hosts_grant_number\x18\x03 \x01(\rR\x15otherHostsGrantNumber\"\x8d\x02\n" +
+	"\x18other_hosts_grant_number\x18\x03 \x01(\rR\x15otherHostsGrantNumber\"\xb8\x02\n" +
 	"\fStartRequest\x12%\n" +
 	"\x0erequested_host\x18\x01 \x01(\tR\rrequestedHost\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.drainless.record.v1.HolderR\x06target\x12%\n" +
@@ -1126,7 +1202,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x13presumed_down_hosts\x18\x04 \x03(\tR\x11presumedDownHosts\x12#\n" +
 	"\rfailure_count\x18\x05 \x01(\rR\ffailureCount\x12\x1f\n" +
 	"\vfailed_host\x18\x06 \x01(\tR\n" +
-	"failedHostJ\x04\b\a\x10\b\"\xad\x01\n" +
+	"failedHost\x12)\n" +
+	"\x10current_image_id\x18\x96\x01 \x01(\x06R\x0ecurrentImageIdJ\x04\b\a\x10\b\"\xad\x01\n" +
 	"\vStopRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1b\n" +
 	"\tdelete_vm\x18\x02 \x01(\bR\bdeleteVm\x12!\n" +
@@ -1170,42 +1247,44 @@ func file_internal_controller_record_vm_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_record_vm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_record_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_controller_record_vm_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_controller_record_vm_proto_goTypes = []any{
 	(Staleness)(0),            // 0: drainless.record.v1.Staleness
 	(*Holder)(nil),            // 1: drainless.record.v1.Holder
 	(*Vm)(nil),                // 2: drainless.record.v1.Vm
-	(*WaveArrival)(nil),       // 3: drainless.record.v1.WaveArrival
-	(*GrantRange)(nil),        // 4: drainless.record.v1.GrantRange
-	(*StopScope)(nil),         // 5: drainless.record.v1.StopScope
-	(*StartRequest)(nil),      // 6: drainless.record.v1.StartRequest
-	(*StopRequest)(nil),       // 7: drainless.record.v1.StopRequest
-	(*MoveRequest)(nil),       // 8: drainless.record.v1.MoveRequest
-	(*Attempt)(nil),           // 9: drainless.record.v1.Attempt
-	nil,                       // 10: drainless.record.v1.Vm.LabelsEntry
-	(*v1.VmSpec)(nil),         // 11: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil), // 12: drainless.v1.HandoffOptions
-	(*v1.Migration)(nil),      // 13: drainless.v1.Migration
+	(*SavedCopy)(nil),         // 3: drainless.record.v1.SavedCopy
+	(*WaveArrival)(nil),       // 4: drainless.record.v1.WaveArrival
+	(*GrantRange)(nil),        // 5: drainless.record.v1.GrantRange
+	(*StopScope)(nil),         // 6: drainless.record.v1.StopScope
+	(*StartRequest)(nil),      // 7: drainless.record.v1.StartRequest
+	(*StopRequest)(nil),       // 8: drainless.record.v1.StopRequest
+	(*MoveRequest)(nil),       // 9: drainless.record.v1.MoveRequest
+	(*Attempt)(nil),           // 10: drainless.record.v1.Attempt
+	nil,                       // 11: drainless.record.v1.Vm.LabelsEntry
+	(*v1.VmSpec)(nil),         // 12: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil), // 13: drainless.v1.HandoffOptions
+	(*v1.Migration)(nil),      // 14: drainless.v1.Migration
 }
 var file_internal_controller_record_vm_proto_depIdxs = []int32{
-	11, // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
-	10, // 1: drainless.record.v1.Vm.labels:type_name -> drainless.record.v1.Vm.LabelsEntry
+	12, // 0: drainless.record.v1.Vm.spec:type_name -> drainless.v1.VmSpec
+	11, // 1: drainless.record.v1.Vm.labels:type_name -> drainless.record.v1.Vm.LabelsEntry
 	1,  // 2: drainless.record.v1.Vm.owner:type_name -> drainless.record.v1.Holder
-	6,  // 3: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
-	7,  // 4: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
-	8,  // 5: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
-	5,  // 6: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
+	7,  // 3: drainless.record.v1.Vm.start:type_name -> drainless.record.v1.StartRequest
+	8,  // 4: drainless.record.v1.Vm.stop:type_name -> drainless.record.v1.StopRequest
+	9,  // 5: drainless.record.v1.Vm.move:type_name -> drainless.record.v1.MoveRequest
+	6,  // 6: drainless.record.v1.Vm.stop_scope:type_name -> drainless.record.v1.StopScope
 	0,  // 7: drainless.record.v1.Vm.staleness:type_name -> drainless.record.v1.Staleness
-	4,  // 8: drainless.record.v1.Vm.failed_grants:type_name -> drainless.record.v1.GrantRange
-	3,  // 9: drainless.record.v1.Vm.arrival:type_name -> drainless.record.v1.WaveArrival
-	1,  // 10: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
-	12, // 11: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
-	13, // 12: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 8: drainless.record.v1.Vm.failed_grants:type_name -> drainless.record.v1.GrantRange
+	4,  // 9: drainless.record.v1.Vm.arrival:type_name -> drainless.record.v1.WaveArrival
+	3,  // 10: drainless.record.v1.Vm.saved_copy:type_name -> drainless.record.v1.SavedCopy
+	1,  // 11: drainless.record.v1.StartRequest.target:type_name -> drainless.record.v1.Holder
+	13, // 12: drainless.record.v1.MoveRequest.options:type_name -> drainless.v1.HandoffOptions
+	14, // 13: drainless.record.v1.Attempt.migration:type_name -> drainless.v1.Migration
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_vm_proto_init() }
@@ -1220,7 +1299,7 @@ func file_internal_controller_record_vm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_record_vm_proto_rawDesc), len(file_internal_controller_record_vm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

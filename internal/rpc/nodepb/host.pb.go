@@ -3011,7 +3011,9 @@ type DomainRequest struct {
 	// The domain arrives by a migration. Otherwise this is a cold start.
 	IsIncoming bool `protobuf:"varint,3,opt,name=is_incoming,json=isIncoming,proto3" json:"is_incoming,omitempty"`
 	// Not zero if the guest's memory comes from a saved image.
-	SavedImageId  uint64 `protobuf:"fixed64,4,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
+	SavedImageId uint64 `protobuf:"fixed64,4,opt,name=saved_image_id,json=savedImageId,proto3" json:"saved_image_id,omitempty"`
+	// The last one of the VM on this host, from any boot. A request without a request_id only reports it.
+	StoredImage   *SavedImage `protobuf:"bytes,5,opt,name=stored_image,json=storedImage,proto3" json:"stored_image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3074,13 +3076,23 @@ func (x *DomainRequest) GetSavedImageId() uint64 {
 	return 0
 }
 
+func (x *DomainRequest) GetStoredImage() *SavedImage {
+	if x != nil {
+		return x.StoredImage
+	}
+	return nil
+}
+
 // SavedImage completes the image that libvirt has saved, if any, since the guest last ran.
 type SavedImage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The image has it in its XML.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The ring checksums and the in-flight log of each disk, in the order of the spec.
-	DiskStates    [][]byte `protobuf:"bytes,2,rep,name=disk_states,json=diskStates,proto3" json:"disk_states,omitempty"`
+	// It is empty if the image was current at the copy's start, and the guest has not run.
+	DiskStates [][]byte `protobuf:"bytes,2,rep,name=disk_states,json=diskStates,proto3" json:"disk_states,omitempty"`
+	// The grant of the copy that has ended. Release 0.4.0 sets only that of the CopyReport.
+	GrantNumber   uint32 `protobuf:"varint,3,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3129,6 +3141,13 @@ func (x *SavedImage) GetDiskStates() [][]byte {
 	return nil
 }
 
+func (x *SavedImage) GetGrantNumber() uint32 {
+	if x != nil {
+		return x.GrantNumber
+	}
+	return 0
+}
+
 type DomainAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -3141,8 +3160,10 @@ type DomainAnswer struct {
 	IsInactive bool `protobuf:"varint,5,opt,name=is_inactive,json=isInactive,proto3" json:"is_inactive,omitempty"`
 	// The SavedImage.disk_states of the request's saved_image_id.
 	SavedDiskStates [][]byte `protobuf:"bytes,6,rep,name=saved_disk_states,json=savedDiskStates,proto3" json:"saved_disk_states,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For an accepted cold start: the saved image that stays current until the guest runs, or zero.
+	CurrentImageId uint64 `protobuf:"fixed64,7,opt,name=current_image_id,json=currentImageId,proto3" json:"current_image_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DomainAnswer) Reset() {
@@ -3215,6 +3236,13 @@ func (x *DomainAnswer) GetSavedDiskStates() [][]byte {
 		return x.SavedDiskStates
 	}
 	return nil
+}
+
+func (x *DomainAnswer) GetCurrentImageId() uint64 {
+	if x != nil {
+		return x.CurrentImageId
+	}
+	return 0
 }
 
 // ConfigureDisks gives disks of a VM's copy their sizes and limits. The reply comes once they apply.
@@ -3707,19 +3735,21 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"is_enabled\x18\x01 \x01(\bR\tisEnabled\x12!\n" +
 	"\fdomain_count\x18\x02 \x01(\rR\vdomainCount\x12*\n" +
 	"\x11first_domain_name\x18\x03 \x01(\tR\x0ffirstDomainName\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\x8a\x01\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xc7\x01\n" +
 	"\rDomainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x13\n" +
 	"\x05vm_id\x18\x02 \x01(\x06R\x04vmId\x12\x1f\n" +
 	"\vis_incoming\x18\x03 \x01(\bR\n" +
 	"isIncoming\x12$\n" +
-	"\x0esaved_image_id\x18\x04 \x01(\x06R\fsavedImageId\"=\n" +
+	"\x0esaved_image_id\x18\x04 \x01(\x06R\fsavedImageId\x12;\n" +
+	"\fstored_image\x18\x05 \x01(\v2\x18.drainless.v1.SavedImageR\vstoredImage\"`\n" +
 	"\n" +
 	"SavedImage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vdisk_states\x18\x02 \x03(\fR\n" +
-	"diskStates\"\xd2\x01\n" +
+	"diskStates\x12!\n" +
+	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\"\xfc\x01\n" +
 	"\fDomainAnswer\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +
@@ -3730,7 +3760,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1f\n" +
 	"\vis_inactive\x18\x05 \x01(\bR\n" +
 	"isInactive\x12*\n" +
-	"\x11saved_disk_states\x18\x06 \x03(\fR\x0fsavedDiskStates\"W\n" +
+	"\x11saved_disk_states\x18\x06 \x03(\fR\x0fsavedDiskStates\x12(\n" +
+	"\x10current_image_id\x18\a \x01(\x06R\x0ecurrentImageId\"W\n" +
 	"\x0eConfigureDisks\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x120\n" +
 	"\x05disks\x18\x02 \x03(\v2\x1a.drainless.v1.DiskSettingsR\x05disks\"V\n" +
@@ -3894,17 +3925,18 @@ var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	52, // 60: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
 	53, // 61: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
 	14, // 62: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	36, // 63: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
-	54, // 64: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
-	54, // 65: drainless.v1.AddDisk.spec:type_name -> drainless.v1.DiskSpec
-	17, // 66: drainless.v1.AddDisk.assignment:type_name -> drainless.v1.DiskAssignment
-	1,  // 67: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 68: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	68, // [68:69] is the sub-list for method output_type
-	67, // [67:68] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	33, // 63: drainless.v1.DomainRequest.stored_image:type_name -> drainless.v1.SavedImage
+	36, // 64: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
+	54, // 65: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
+	54, // 66: drainless.v1.AddDisk.spec:type_name -> drainless.v1.DiskSpec
+	17, // 67: drainless.v1.AddDisk.assignment:type_name -> drainless.v1.DiskAssignment
+	1,  // 68: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	10, // 69: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	69, // [69:70] is the sub-list for method output_type
+	68, // [68:69] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
