@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/vmm/libvirt"
 )
 
 // endStateSuffix follows the name of the record beside which the store states, saved image and UEFI variables
@@ -26,10 +25,11 @@ func (v *vm) saveEndState(storeStates, savedDiskStates [][]byte) {
 	if len(v.endState.StoreStates) == 0 {
 		v.endState.StoreStates = storeStates
 	}
-	if imageID, err := libvirt.LoadImageID(v.agent.runtime.getCopyPath(v.id, grantNumber)); err != nil {
-		v.host.Logger.Error("a saved image of the domain will be refused", "error", err)
-	} else if imageID != 0 && v.endState.SavedImage == nil {
-		v.endState.SavedImage = &nodepb.SavedImage{Id: imageID, DiskStates: savedDiskStates}
+	if v.endState.SavedImage == nil {
+		var err error
+		if v.endState.SavedImage, err = v.agent.libvirt.driver.RecordEnd(v.agent.runtime.getCopyPath(v.id, grantNumber), v.id, grantNumber, savedDiskStates); err != nil {
+			v.host.Logger.Error("could not store the state of the domain's saved image, so a restore may be refused", "error", err)
+		}
 	}
 	if v.observations.uefiGrantNumber == grantNumber && len(v.observations.uefiVariables) > 0 {
 		v.endState.UefiVariables, v.observations.uefiVariables = v.observations.uefiVariables, nil

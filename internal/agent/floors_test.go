@@ -24,6 +24,7 @@ func startTestAgent(t *testing.T, path string) *agent {
 		config: Config{Credentials: pkitest.NewAuthority(t).Issue(pki.RoleHost, "host-0")},
 		logger: slog.Default(), runtime: &runtimeDirectory{path: path}, vms: map[uint64]*vm{}, network: &network.Driver{},
 	}
+	a.libvirt.createDriver(a.config)
 	require.NoError(t, a.restoreVMs())
 	return a
 }

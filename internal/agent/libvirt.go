@@ -29,6 +29,7 @@ type libvirtLink struct {
 	driver         *libvirt.Driver
 	isEnabled      bool
 	stateDirectory string
+	logger         *slog.Logger
 
 	mutex sync.Mutex
 	// session is the latest one, or nil, and has had report.
@@ -37,7 +38,7 @@ type libvirtLink struct {
 }
 
 func (l *libvirtLink) createDriver(config Config) *libvirt.Driver {
-	l.isEnabled, l.stateDirectory = config.LibvirtURI != "", daemon.StateDirectory
+	l.isEnabled, l.stateDirectory, l.logger = config.LibvirtURI != "", daemon.StateDirectory, config.Logger
 	l.driver = libvirt.New(libvirt.Config{URI: config.LibvirtURI, AllowsUnsafeVMMs: config.QEMU.AllowsUnsafeVMMs, SendRequest: l.sendRequest})
 	return l.driver
 }
@@ -95,6 +96,11 @@ func (l *libvirtLink) addToHello(session *controlSession, hello *nodepb.HostHell
 	if proto.Size(l.report) > 0 {
 		hello.Libvirt = l.report
 	}
+	go func() {
+		if err := l.driver.ReportStoredImages(); err != nil {
+			l.logger.Warn("could not list the states of saved images, so only a restore on this host reports one", "error", err)
+		}
+	}()
 }
 
 func (l *libvirtLink) reportChange() {

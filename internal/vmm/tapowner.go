@@ -13,6 +13,11 @@ type Disks interface {
 	EnableSaves(onOutdated func())
 	// ImportSavedStates takes the disks' states from that end.
 	ImportSavedStates(states [][]byte) error
+	// RecordPause follows a stop of the vCPUs, BeginResume precedes their start, and FinishResume follows it.
+	// They decide whether the rings must match the last stop. Like ImportSavedStates, they must precede Driver.Destroy.
+	RecordPause()
+	BeginResume()
+	FinishResume()
 	// SetConnectionCheck calls isInert for each new connection. One for which it returns true starts no device.
 	SetConnectionCheck(isInert func() bool)
 	// CheckStopped returns an error if a device runs.

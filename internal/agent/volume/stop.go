@@ -3,12 +3,29 @@ package volume
 import (
 	"fmt"
 	"time"
+
+	"drainless/internal/virtio/blk"
 )
 
 // EnableSaves implements vmm.Disks.
 func (s *Set) EnableSaves(onOutdated func()) {
 	for _, v := range s.listBlockVolumes() {
 		v.device.EnableSaves(onOutdated)
+	}
+}
+
+// RecordPause implements vmm.Disks.
+func (s *Set) RecordPause() { s.visitDevices((*blk.Device).RecordPause) }
+
+// BeginResume implements vmm.Disks.
+func (s *Set) BeginResume() { s.visitDevices((*blk.Device).BeginResume) }
+
+// FinishResume implements vmm.Disks.
+func (s *Set) FinishResume() { s.visitDevices((*blk.Device).FinishResume) }
+
+func (s *Set) visitDevices(visit func(*blk.Device)) {
+	for _, v := range s.listBlockVolumes() {
+		visit(v.device)
 	}
 }
 

@@ -64,6 +64,9 @@ func New(config Config) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !log.IsGuestPaused() {
+		log.ClearRingChecksums() // The guest may have restarted its rings while no agent ran.
+	}
 	if config.MaxDispatchedBytes == 0 {
 		config.MaxDispatchedBytes = DefaultMaxDispatchedBytes
 	}

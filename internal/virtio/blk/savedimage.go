@@ -25,6 +25,8 @@ type savedImage struct {
 	// onOutdated is nil until EnableSaves.
 	onOutdated func()
 	isOutdated bool
+	// isImported is set from ImportSavedState until the next start or FinishResume. The front end is then connected when it resumes.
+	isImported bool
 }
 
 // EnableSaves makes SuspendForFrontEnd record the checksums of the rings. onOutdated
@@ -46,6 +48,32 @@ func (d *Device) SuspendForFrontEnd() {
 		for _, q := range r.queues {
 			q.log.SetRingChecksum(q.ring.GetChecksum())
 		}
+	}
+}
+
+// RecordPause follows a stop of the vCPUs that lasts until BeginResume. The checksums then outlast the agent.
+func (d *Device) RecordPause() {
+	d.mutex.Lock()
+	defer d.unlock()
+	d.log.SetGuestPaused(true)
+}
+
+// BeginResume precedes a start of the vCPUs. A guest that runs before its front end has reconnected changes its rings.
+func (d *Device) BeginResume() {
+	d.mutex.Lock()
+	defer d.unlock()
+	if d.log.SetGuestPaused(false); !d.image.isImported {
+		d.log.ClearRingChecksums()
+	}
+}
+
+// FinishResume follows a start of the vCPUs. If that has not started a restored device, its driver may do so with new rings.
+func (d *Device) FinishResume() {
+	d.mutex.Lock()
+	defer d.unlock()
+	if d.image.isImported {
+		d.image.isImported = false
+		d.log.ClearRingChecksums()
 	}
 }
 
@@ -71,15 +99,17 @@ func (d *Device) ImportSavedState(state []byte) error {
 		d.log.GetQueue(index).SetRingChecksum(binary.LittleEndian.Uint32(state[ringChecksumBytes*index:]))
 	}
 	d.log.SetRestorePending(true)
+	d.log.SetGuestPaused(true)
+	d.image.isImported = true
 	return nil
 }
 
-// checkRestoredRings precedes every start. It accepts unused rings, since their driver has read nothing that could be outdated.
+// checkRestoredRings precedes every start.
 func (d *Device) checkRestoredRings(queues []*queue, configs []QueueConfig) error {
 	d.mutex.Lock()
 	defer d.unlock()
-	if d.log.IsRestorePending() && !areUnused(queues, configs) {
-		if err := d.compareSavedRings(queues); err != nil {
+	if d.log.IsRestorePending() {
+		if err := d.compareSavedRings(queues, configs); err != nil {
 			if d.image.isOutdated = true; d.image.onOutdated != nil {
 				d.callbacks = append(d.callbacks, d.image.onOutdated)
 			}
@@ -87,14 +117,13 @@ func (d *Device) checkRestoredRings(queues []*queue, configs []QueueConfig) erro
 		}
 	}
 	d.log.SetRestorePending(false)
-	// A checksum that outlasted the start would match the older image.
-	for index := range d.config.QueueCount {
-		d.log.GetQueue(index).SetRingChecksum(noRingChecksum)
-	}
+	d.log.ClearRingChecksums() // One that outlasted the start would match the older image.
+	d.image.isImported = false
 	return nil
 }
 
-func (d *Device) compareSavedRings(queues []*queue) error {
+// compareSavedRings checks only the checksums of unused rings. A guest has those after a reset, but it may also keep a cache across that.
+func (d *Device) compareSavedRings(queues []*queue, configs []QueueConfig) error {
 	for _, q := range queues {
 		if q.ring.GetUsedIndex() != 0 && (d.log.IsAbandoned() || !q.log.IsInitialized()) {
 			return fmt.Errorf("queue %d has completed requests, expected an unused one", q.index)
@@ -102,6 +131,9 @@ func (d *Device) compareSavedRings(queues []*queue) error {
 		if actual, expected := q.ring.GetChecksum(), q.log.GetRingChecksum(); expected != noRingChecksum && actual != expected {
 			return fmt.Errorf("queue %d has the checksum %#x, expected %#x", q.index, actual, expected)
 		}
+	}
+	if areUnused(queues, configs) {
+		return nil
 	}
 	return inspectLogs(queues, make([]inflight.Repair, len(queues)))
 }

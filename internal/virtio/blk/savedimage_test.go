@@ -20,6 +20,7 @@ var saveKinds = map[string]func(*fixture) []byte{
 	"after a stop and a crash of the agent": func(f *fixture) []byte {
 		f.device.EnableSaves(func() {})
 		f.device.SuspendForFrontEnd()
+		f.device.RecordPause()
 		f.createDevice()
 		return f.device.ExportSavedState()
 	},
@@ -126,9 +127,37 @@ func TestARestoreAcceptsADriverThatStartsAfterwards(t *testing.T) {
 	f.runRequest(blktest.NewRead(0, 0, blockBytes))
 	state := saveKinds["after a stop"](f)
 	f.bootGuest(getDefaultGuestConfig())
-	_, err := f.restoreGuest(state)
-	require.NoError(t, err)
+	f.createDeviceWithEmptyLog()
+	require.NoError(t, f.device.ImportSavedState(state))
+	f.device.BeginResume()
+	f.device.FinishResume()
+	f.startDevice()
 	f.runRequest(blktest.NewRead(0, 0, blockBytes))
+}
+
+func TestARestoreRefusesUnusedRingsThatStartWithTheGuest(t *testing.T) {
+	older, latest := newFixture(t), newFixture(t)
+	latest.runRequest(blktest.NewWrite(0, 0, fillBytes(blockBytes, 1)))
+	older.requireOutdated(saveKinds["after a stop"](latest))
+
+	unused := newFixture(t)
+	_, err := unused.restoreGuest(saveKinds["after a stop"](unused))
+	require.NoError(t, err)
+}
+
+func TestARestoreAcceptsRingsThatAGuestHasChangedWithoutItsDevice(t *testing.T) {
+	for name, runGuest := range map[string]func(*fixture){
+		"after a resume":         func(f *fixture) { f.device.RecordPause(); f.createDevice(); f.device.BeginResume() },
+		"while no agent has run": (*fixture).createDevice,
+	} {
+		f := newFixture(t)
+		f.runRequest(blktest.NewRead(0, 0, blockBytes))
+		saveKinds["after a stop"](f)
+		runGuest(f)
+		f.submitWrite(0, 0, blockBytes, 1)
+		_, err := f.restoreGuest(f.device.ExportSavedState())
+		require.NoError(t, err, name)
+	}
 }
 
 func TestATruncatedSavedStateIsRefused(t *testing.T) {

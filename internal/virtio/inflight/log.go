@@ -51,7 +51,7 @@ type logHeader struct {
 	queueSize  uint16
 	flags      atomic.Uint32
 
-	isRestorePending atomic.Bool
+	isRestorePending, isGuestPaused atomic.Bool
 }
 
 // ErrIncompleteImport reports a log whose Import was interrupted.

@@ -13,3 +13,16 @@ func (l *Log) IsRestorePending() bool { return l.header.isRestorePending.Load() 
 
 // SetRestorePending records whether the log is that of a saved image whose rings no start has checked.
 func (l *Log) SetRestorePending(isPending bool) { l.header.isRestorePending.Store(isPending) }
+
+// IsGuestPaused returns the argument of the last SetGuestPaused, or false.
+func (l *Log) IsGuestPaused() bool { return l.header.isGuestPaused.Load() }
+
+// SetGuestPaused records whether the vCPUs cannot start, and so change a ring, without an agent.
+func (l *Log) SetGuestPaused(isPaused bool) { l.header.isGuestPaused.Store(isPaused) }
+
+// ClearRingChecksums sets each queue's to zero.
+func (l *Log) ClearRingChecksums() {
+	for index := range l.queues {
+		l.queues[index].SetRingChecksum(0)
+	}
+}

@@ -45,23 +45,27 @@ type Config struct {
 
 // Driver implements vmm.Driver.
 type Driver struct {
-	config Config
+	config                Config
+	announcementDirectory string
+	images                imageStore
 
 	// mutex guards the maps, and the fields of every instance that change.
 	mutex sync.Mutex
 	// changed is closed and replaced at each update.
 	changed chan struct{}
-	// instances is keyed by directory, and the other maps by VM id.
-	instances     map[string]*instance
-	announcements map[uint64]announcement
-	starts        map[uint64]*pendingStart
+	// instances is keyed by directory, and starts by VM id.
+	instances map[string]*instance
+	starts    map[uint64]*pendingStart
+	// unstoredImages has the directories of saved domains until RecordEnd.
+	unstoredImages map[string]bool
 }
 
 // New returns a Driver, which needs Listen before it can launch a VM.
 func New(config Config) *Driver {
 	return &Driver{
 		config: config, changed: make(chan struct{}),
-		instances: map[string]*instance{}, announcements: map[uint64]announcement{}, starts: map[uint64]*pendingStart{},
+		instances: map[string]*instance{}, starts: map[uint64]*pendingStart{}, unstoredImages: map[string]bool{},
+		announcementDirectory: domainxml.SocketDirectory, images: hostapi.ImageDirectory,
 	}
 }
 
@@ -147,11 +151,12 @@ func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, e
 	i := d.newInstance(config, savedState{IsIncoming: config.IsIncoming})
 	var err error
 	d.update(func() {
-		if start := d.starts[config.Spec.Id]; !config.IsIncoming && (start == nil || start.request.IsIncoming) {
-			err = errors.New("libvirt is not starting the domain; run 'virsh start' again")
-			return
+		if i.start = d.starts[config.Spec.Id]; !config.IsIncoming {
+			err = i.admitColdStart()
 		}
-		d.instances[config.Directory], i.start = i, d.starts[config.Spec.Id]
+		if err == nil {
+			d.instances[config.Directory] = i
+		}
 	})
 	if err != nil {
 		i.cancel()

@@ -22,6 +22,9 @@ const (
 	releaseTimeout = 5 * time.Second
 )
 
+// reasonSaved is the reason of the hook "release" after a save.
+const reasonSaved = "saved"
+
 var errNoRight = errors.New("drainless: this host does not have the right to run the VM; 'drainless vm show' has the reason")
 
 func (d *Driver) handleRequest(ctx context.Context, request hostapi.Request) error {
@@ -33,6 +36,7 @@ func (d *Driver) handleRequest(ctx context.Context, request hostapi.Request) err
 	case hostapi.Acquire:
 		return d.acquireLease(ctx, request.VMID, request.PID)
 	case hostapi.ReleaseLease:
+		d.recordPause(request.VMID, request.PID)
 		return d.releaseLease(ctx, request.VMID, request.PID)
 	}
 	domain, err := domainxml.Parse(request.XML)
@@ -131,6 +135,7 @@ func (i *instance) requestLease() (gate.Decision, error) {
 			return gate.Deny, err
 		}
 	}
+	i.config.Disks.BeginResume()
 	if !i.saved.IsIncoming || i.saved.HasStarted {
 		i.requestMaintenance()
 	}
@@ -157,7 +162,9 @@ func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err
 		case i.pid == 0:
 			err = errors.New("libvirt has not registered the domain with the lease server, so it could run on two hosts; run 'drainless libvirt check'")
 		default:
-			i.saved.Taps = domain.ListTaps()
+			if i.saved.Taps = domain.ListTaps(); !i.saved.Gate.HasGranted {
+				i.saved.ImageID = i.saved.RestoredImageID // The monitor could boot this paused guest without a lease.
+			}
 			onTaps, err = i.onTaps, cmp.Or(i.checkProcess(), i.saveState())
 		}
 	})
@@ -180,13 +187,16 @@ func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err
 	return nil
 }
 
-// releaseDomain returns once the copy has ended, so that the next start finds the VM stopped.
+// releaseDomain returns once the copy has ended, so that the next start finds the VM stopped, and a saved image outlasts a reboot.
 func (d *Driver) releaseDomain(ctx context.Context, domain *domainxml.Domain, reason string) {
 	var i *instance
 	d.update(func() {
 		if i = d.findByUUID(domain.UUID); i != nil {
 			if i.endReason = cmp.Or(reason, "unknown"); i.pid == 0 {
 				i.markExited(i.endReason)
+			}
+			if reason == reasonSaved {
+				d.unstoredImages[i.config.Directory] = true
 			}
 		}
 	})
@@ -195,5 +205,8 @@ func (d *Driver) releaseDomain(ctx context.Context, domain *domainxml.Domain, re
 	}
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
-	_ = d.waitUntil(ctx, func() bool { return d.instances[i.config.Directory] != i || i.isMigrating }) // The next start then waits.
+	defer d.update(func() { delete(d.unstoredImages, i.config.Directory) })
+	_ = d.waitUntil(ctx, func() bool { // The next start then waits.
+		return d.instances[i.config.Directory] != i && !d.unstoredImages[i.config.Directory] || i.isMigrating
+	})
 }

@@ -1,25 +1,45 @@
 package libvirt
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm/libvirt/domainxml"
 	"drainless/internal/vmm/process"
 )
 
-// Two checks keep an outdated image of the guest's memory from running. The controller compares the id
-// in the image's XML, which an operator can replace. The disks then compare the rings in its memory.
+// Two checks keep an outdated image of the guest's memory from running. The controller compares the disks' fences, and
+// the id in the image's XML, which an operator can replace. The disks then compare the rings in its memory.
 
 var errOutdatedImage = errors.New("the restored image has the id of the latest one, but older memory")
 
-// LoadImageID returns the id that an image has if libvirt has saved it since the guest in directory last ran, or zero.
-func LoadImageID(directory string) (imageID uint64, err error) {
+// RecordEnd returns the image that is current at the end of the copy in directory, or nil, and stores it durably.
+// libvirt may have saved it since the guest last ran. It also returns an image that it could not store.
+func (d *Driver) RecordEnd(directory string, vmID uint64, grantNumber uint32, diskStates [][]byte) (*nodepb.SavedImage, error) {
+	defer d.update(func() { delete(d.unstoredImages, directory) })
 	saved, err := loadState(directory)
-	return saved.ImageID, err
+	if err != nil || saved.ImageID == 0 {
+		return nil, err
+	}
+	image := &nodepb.SavedImage{Id: saved.ImageID, GrantNumber: grantNumber}
+	if saved.Gate.HasGranted || saved.RestoredImageID != 0 { // Otherwise these disks have never had the image's states.
+		image.DiskStates = diskStates
+	}
+	return image, d.images.saveImage(vmID, image)
+}
+
+// admitColdStart needs the mutex. The copy's fences would outdate the VM's current image, so it has that image's id until its guest may run.
+func (i *instance) admitColdStart() error {
+	if i.start == nil || i.start.request.IsIncoming || !i.start.answer.GetIsAccepted() {
+		return errors.New("libvirt is not starting the domain; run 'virsh start' again")
+	}
+	i.saved.ImageID = cmp.Or(i.start.request.SavedImageId, i.start.answer.CurrentImageId)
+	return i.saveState()
 }
 
 // replaceImageID outdates every image of the guest's memory so far, such as that of a snapshot.
@@ -29,6 +49,9 @@ func (i *instance) replaceImageID(client *golibvirt.Libvirt, domain golibvirt.Do
 		golibvirt.OptString{"drainless"}, golibvirt.OptString{domainxml.MetadataNamespace}, golibvirt.DomainAffectLive)
 	if err == nil {
 		i.driver.update(func() {
+			if i.isUsable() && i.saved.Gate.HasGranted {
+				i.config.Disks.FinishResume() // The call has waited for libvirt's job.
+			}
 			if !i.isImageOutdated {
 				i.saved.ImageID = imageID
 				err = i.saveState()
@@ -36,6 +59,14 @@ func (i *instance) replaceImageID(client *golibvirt.Libvirt, domain golibvirt.Do
 		})
 	}
 	return err
+}
+
+func (d *Driver) recordPause(vmID uint64, pid int) {
+	d.read(func() {
+		if i := d.findByProcess(vmID, pid); i != nil && i.isUsable() {
+			i.config.Disks.RecordPause()
+		}
+	})
 }
 
 // rejectImage runs while QEMU starts a disk, which precedes the start of its vCPUs. So the latest image stays current.

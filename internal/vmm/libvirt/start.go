@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/google/uuid"
@@ -21,14 +22,6 @@ const (
 	// refusalDelay is how long a refused request is repeated, since the controller may not know yet that the domain has ended elsewhere.
 	refusalDelay = 2 * time.Second
 )
-
-// announcement is from the hook "migrate" or "restore", which precedes "prepare". If libvirt fails between the
-// two, or migrates only a definition, it is taken for the next start. checkProcess refuses a wrong guess.
-type announcement struct {
-	isIncoming bool
-	imageID    uint64
-	time       time.Time
-}
 
 // pendingStart is a hook "prepare" that waits for an instance.
 type pendingStart struct {
@@ -47,34 +40,20 @@ func (d *Driver) HandleAnswer(answer *nodepb.DomainAnswer) {
 	})
 }
 
-func (d *Driver) announceStart(domain *domainxml.Domain, isIncoming bool) error {
-	next := announcement{isIncoming: isIncoming, time: time.Now()}
-	if !isIncoming {
-		if next.imageID = domain.GetImageID(); next.imageID == 0 {
-			return errors.New("the saved image has no drainless id, so its disks may have changed since; remove the image and boot the domain")
-		}
-	}
-	d.update(func() { d.announcements[domain.VMID] = next })
-	return nil
-}
-
 // prepareDomain returns once the domain's sockets exist. For a cold start, this host then has the right to run it.
 func (d *Driver) prepareDomain(ctx context.Context, domain *domainxml.Domain) error {
-	start := &pendingStart{request: &nodepb.DomainRequest{RequestId: max(1, rand.Uint64()), VmId: domain.VMID}}
-	var announced announcement
+	start := &pendingStart{request: &nodepb.DomainRequest{RequestId: max(1, rand.Uint64()), VmId: domain.VMID, StoredImage: d.images.loadImage(domain.VMID)}}
+	announced := d.loadAnnouncement(domain.VMID)
+	defer os.Remove(d.getAnnouncementPath(domain.VMID)) // A boot has none.
 	var err error
 	d.update(func() {
-		if latest := d.announcements[domain.VMID]; time.Since(latest.time) < startTimeout {
-			announced = latest
-		}
-		delete(d.announcements, domain.VMID)
 		switch {
 		case d.starts[domain.VMID] != nil:
 			err = errors.New("another domain with the same lease is starting on this host")
 		case domain.Type != "kvm" && !d.config.AllowsUnsafeVMMs:
 			err = fmt.Errorf("the domain has the type %q, under which a guest executes stale code after a disk read; use kvm, or give the agent --allow-unsafe-vmms for tests", domain.Type)
 		default:
-			start.request.IsIncoming, start.request.SavedImageId = announced.isIncoming, announced.imageID
+			start.request.IsIncoming, start.request.SavedImageId = announced.IsIncoming, announced.ImageID
 			d.starts[domain.VMID] = start
 		}
 	})
@@ -136,15 +115,17 @@ func (i *instance) claimForDomain(domain *domainxml.Domain, start *pendingStart)
 	id, err := uuid.Parse(domain.UUID)
 	imageID := start.request.SavedImageId
 	if err = cmp.Or(err, domain.CheckSpec(i.config.Spec)); err == nil && imageID != 0 {
-		var states [][]byte
-		i.driver.read(func() { states = start.answer.SavedDiskStates })
-		err = i.config.Disks.ImportSavedStates(states)
+		i.driver.read(func() {
+			if err = errNoRight; i.isUsable() {
+				err = i.config.Disks.ImportSavedStates(start.answer.SavedDiskStates)
+			}
+		})
 	}
 	if err != nil {
 		return err
 	}
 	i.driver.update(func() {
-		i.saved.UUID, i.saved.Name, i.saved.ImageID, i.saved.SocketsByLink = id, domain.Name, imageID, map[string]string{}
+		i.saved.UUID, i.saved.Name, i.saved.ImageID, i.saved.SocketsByLink = id, domain.Name, cmp.Or(imageID, i.saved.ImageID), map[string]string{}
 		i.saved.RestoredImageID = imageID
 		for index, disk := range i.config.Spec.Disks {
 			i.saved.SocketsByLink[domainxml.GetSocketPath(disk.Id)] = i.config.DiskSockets[index]

@@ -29,6 +29,7 @@ type savedState struct {
 	// HasStarted is set once libvirt has finished the incoming migration.
 	HasStarted bool
 	// ImageID is in the domain's metadata, and is zero unless an image that libvirt saves now would have it.
+	// Before the first lease it is that of the VM's current image, also in a boot.
 	ImageID uint64
 	// RestoredImageID is zero unless the guest's memory has come from an image.
 	RestoredImageID uint64

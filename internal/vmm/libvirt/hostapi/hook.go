@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/vmm/libvirt/daemon"
 	"drainless/internal/vmm/libvirt/domainxml"
@@ -40,6 +41,7 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 	} else if err != nil {
 		return err
 	}
+	_ = createImageDirectory(socketPath) // The agent logs each image that it cannot store.
 	var err error
 	switch operation {
 	case Prepare:
@@ -57,6 +59,18 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 		call = CallWithRetries // At boot, libvirt may start its domains before the agent listens.
 	}
 	return call(ctx, socketPath, Request{Operation: operation, XML: domainXML, Reason: reason})
+}
+
+// ImageDirectory is where the agent stores what completes libvirt's saved images.
+const ImageDirectory = "/var/lib/drainless-libvirt"
+
+// createImageDirectory gives ImageDirectory to the owner of the socket's directory, since the agent cannot create it.
+func createImageDirectory(socketPath string) error {
+	var info unix.Stat_t
+	if err := unix.Stat(filepath.Dir(socketPath), &info); err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(filepath.Dir(ImageDirectory), 0o755), os.MkdirAll(ImageDirectory, 0o700), os.Lchown(ImageDirectory, int(info.Uid), -1))
 }
 
 func getMarkerPath(socketPath string, id uuid.UUID) string {

@@ -1,0 +1,49 @@
+package libvirt
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"drainless/internal/platform/atomicfile"
+	"drainless/internal/vmm/libvirt/domainxml"
+)
+
+// announcement is from the hook "migrate" or "restore", which precedes "prepare". If libvirt fails between the
+// two, or migrates only a definition, it is taken for the next start. checkProcess refuses a wrong guess.
+// It is in a file until "prepare" has its answer, since that hook repeats its call to the next agent.
+type announcement struct {
+	IsIncoming bool
+	ImageID    uint64
+	Time       time.Time
+}
+
+func (d *Driver) getAnnouncementPath(vmID uint64) string {
+	return filepath.Join(d.announcementDirectory, fmt.Sprintf("announcement-%016x", vmID))
+}
+
+func (d *Driver) announceStart(domain *domainxml.Domain, isIncoming bool) error {
+	next := announcement{IsIncoming: isIncoming, Time: time.Now()}
+	if !isIncoming {
+		if next.ImageID = domain.GetImageID(); next.ImageID == 0 {
+			return errors.New("the saved image has no drainless id, so its disks may have changed since; remove the image and boot the domain")
+		}
+	}
+	contents, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Replace(d.getAnnouncementPath(domain.VMID), atomicfile.WriteBytes(contents))
+}
+
+// loadAnnouncement returns the zero value for a boot.
+func (d *Driver) loadAnnouncement(vmID uint64) (latest announcement) {
+	contents, err := os.ReadFile(d.getAnnouncementPath(vmID))
+	if err != nil || json.Unmarshal(contents, &latest) != nil || time.Since(latest.Time) >= startTimeout {
+		return announcement{}
+	}
+	return latest
+}
