@@ -8,15 +8,19 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/kdomanski/iso9660"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/yamlfile"
 	"drainless/internal/rpc/apiclient"
 	"drainless/internal/store/image"
 )
@@ -55,6 +59,9 @@ func (f *cloudInitFlags) addSeedDisk(vm *apiv1.VmSpec) (err error) {
 		if f.files[name], err = readCloudInitFile(*path); err != nil {
 			return FormatUsageError("--%s: %w", name, err)
 		}
+		if err := checkCloudInitFile(name, f.files[name]); err != nil {
+			return FormatUsageError("--%s %s: %w", name, *path, err)
+		}
 	}
 	if len(f.files) == 0 {
 		return nil
@@ -69,7 +76,7 @@ func (f *cloudInitFlags) addSeedDisk(vm *apiv1.VmSpec) (err error) {
 	return nil
 }
 
-// readCloudInitFile removes a byte order mark, behind which cloud-init would not find
+// readCloudInitFile decodes UTF-16. It removes a byte order mark, behind which cloud-init would not find
 // "#cloud-config", and the carriage returns that would break a script.
 func readCloudInitFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
@@ -81,11 +88,32 @@ func readCloudInitFile(path string) ([]byte, error) {
 	if len(contents) > maxCloudInitFileBytes {
 		return nil, fmt.Errorf("%s is larger than %s", path, formatBytes(maxCloudInitFileBytes))
 	}
-	contents = bytes.TrimPrefix(contents, []byte("\ufeff"))
+	if err == nil {
+		contents, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), contents)
+	}
 	if firstLine, _, _ := bytes.Cut(contents, []byte("\n")); bytes.HasPrefix(firstLine, []byte("#")) && bytes.HasSuffix(firstLine, []byte("\r")) {
 		contents = bytes.ReplaceAll(contents, []byte("\r\n"), []byte("\n"))
 	}
 	return contents, err
+}
+
+var (
+	cloudConfigPattern = regexp.MustCompile(`(?m)^#cloud-config[ \t\r]*$`)
+	// otherFormatPattern matches the start of a script, a template or a MIME message, which may contain a cloud config.
+	otherFormatPattern = regexp.MustCompile(`(?i)\A\s*(#!|## *template|#(include|cloud-boothook|cloud-config-|part-handler)|[\w-]+: .*(\n.*){0,20}mime-version:|mime-version:|content-type:)`)
+)
+
+// checkCloudInitFile refuses a file that cloud-init would ignore. User data in any other format is for the guest to interpret.
+func checkCloudInitFile(name string, contents []byte) error {
+	if name == "user-data" {
+		header := cloudConfigPattern.FindIndex(contents)
+		if header == nil || otherFormatPattern.Match(contents) {
+			return nil
+		} else if prefix := contents[:header[0]]; len(bytes.TrimSpace(prefix)) > 0 {
+			return fmt.Errorf("#cloud-config is on line %d, and cloud-init reads it only on the first; remove the lines before it", 1+bytes.Count(prefix, []byte("\n")))
+		}
+	}
+	return yamlfile.CheckSyntax(contents)
 }
 
 func (f *cloudInitFlags) buildSeed(ctx context.Context) (*image.Source, error) {

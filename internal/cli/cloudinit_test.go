@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kdomanski/iso9660"
@@ -14,7 +15,7 @@ import (
 )
 
 func TestSeedHasNormalizedTextAndUnchangedBinaryData(t *testing.T) {
-	for contents, expected := range map[string]string{"\ufeff#!/bin/sh\r\ntrue\r\n": "#!/bin/sh\ntrue\n", "\x1f\x8b\r\n": "\x1f\x8b\r\n"} {
+	for contents, expected := range map[string]string{"\ufeff#!/bin/sh\r\ntrue\r\n": "#!/bin/sh\ntrue\n", "\x1f\x8b\r\n": "\x1f\x8b\r\n", "\xff\xfe#\x00!\x00\r\x00\n\x00": "#!\n"} {
 		flags, path := pflag.NewFlagSet("", pflag.ContinueOnError), filepath.Join(t.TempDir(), "data")
 		cloudInit, vm := bindCloudInitFlags(flags), &apiv1.VmSpec{Name: "007"}
 		require.NoError(t, flags.Set("user-data", path))
@@ -41,4 +42,24 @@ func TestSeedHasNormalizedTextAndUnchangedBinaryData(t *testing.T) {
 		require.Equal(t, expected, files["user-data"])
 		require.Contains(t, files["meta-data"], `local-hostname: "007"`)
 	}
+}
+
+func TestFileThatCloudInitWouldIgnoreIsRefused(t *testing.T) {
+	const config = "#cloud-config\nusers:\n  - name: deploy\n"
+	for contents, expectedError := range map[string]string{
+		config: "", "\n" + config: "", "": "", `{"ignition": {}}`: "",
+		"#!/bin/sh\ncat <<E\n" + config + "E\n": "", "## template: jinja\n" + config + "{% if a %}\n": "",
+		"From: a\nMIME-Version: 1.0\n\n" + config: "",
+		"---\n" + config:                                 "on line 2",
+		"```yaml\n" + config + "```\n":                   "on line 2",
+		strings.ReplaceAll(config, "  ", "\t"):           "tab",
+		strings.ReplaceAll(config, "  ", "\u00a0\u00a0"): "no-break space",
+	} {
+		if err := checkCloudInitFile("user-data", []byte(contents)); expectedError == "" {
+			require.NoError(t, err, "%q", contents)
+		} else {
+			require.ErrorContains(t, err, expectedError, "%q", contents)
+		}
+	}
+	require.Error(t, checkCloudInitFile("network-config", []byte("version: [2")))
 }

@@ -77,6 +77,20 @@ func Parse(data []byte) (*yaml.Node, error) {
 	}
 }
 
+// CheckSyntax returns an error unless the first document of data is YAML. It is for a file that another program interprets.
+func CheckSyntax(data []byte) error {
+	if err := yaml.Unmarshal(data, &yaml.Node{}); err != nil {
+		return explainSyntaxError(data, err)
+	}
+	// Such a line is valid, and becomes a key or a text with another meaning.
+	if match := noBreakIndentPattern.FindIndex(data); match != nil {
+		return &Error{Line: 1 + bytes.Count(data[:match[0]], []byte("\n")), Message: "it is indented with a no-break space (U+00A0) instead of a space"}
+	}
+	return nil
+}
+
+var noBreakIndentPattern = regexp.MustCompile(`(?m)^\x{A0}`)
+
 // syntaxHints are the usual defects of pasted text, which the YAML parser's messages do not name.
 var syntaxHints = []struct {
 	pattern *regexp.Regexp

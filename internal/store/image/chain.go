@@ -88,9 +88,11 @@ func loadChain(path string, isPartial bool) ([]*Backup, error) {
 		base, err := b.loadBase()
 		if isPartial && errors.Is(err, fs.ErrNotExist) {
 			break
-		} else if err != nil {
+		}
+		if err != nil {
 			return nil, err
-		} else if visited[base.Path] {
+		}
+		if visited[base.Path] {
 			return nil, b.newWrongBaseError(base)
 		}
 		b, chain, visited[base.Path] = base, append(chain, base), true
