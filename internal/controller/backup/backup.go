@@ -26,6 +26,8 @@ const (
 	maxPageBytes = 64 << 20
 )
 
+var errUnknownFile = errors.New("the file is truncated, or is not from 'drainless controller backup'")
+
 // Summary describes a backup.
 type Summary struct {
 	Revision    int64 `json:"revision"`
@@ -71,15 +73,15 @@ func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io
 func Read(input io.Reader, visit func(*apiv1.RecordPage) error) error {
 	decompressor, err := gzip.NewReader(input)
 	if err != nil {
-		return fmt.Errorf("the file is truncated, or is not from 'drainless controller backup': %w", err)
+		return fmt.Errorf("%w: %w", errUnknownFile, err)
 	}
 	reader := bufio.NewReader(decompressor)
 	var version int
 	if _, err := fmt.Fscanf(reader, headerFormat, &version); err != nil {
-		return fmt.Errorf("the file is truncated, or is not from 'drainless controller backup': %w", err)
+		return fmt.Errorf("%w: %w", errUnknownFile, err)
 	}
 	if version != FormatVersion {
-		return fmt.Errorf("the backup has format version %d, expected %d", version, FormatVersion)
+		return fmt.Errorf("%w of this release: it has format version %d, expected %d", errUnknownFile, version, FormatVersion)
 	}
 	for isComplete := false; ; {
 		page := &apiv1.RecordPage{}

@@ -76,14 +76,28 @@ func TestBackupWithLaterWritesIsNotReplaced(t *testing.T) {
 		lineage   *record.Lineage
 		isRefused bool
 	}{
-		"a failover":         {&record.Lineage{RecordsId: 1, WriteCount: 9, TermStarts: []*record.TermStart{{Term: 20, WriteCount: 5}}}, false},
-		"a rollback":         {&record.Lineage{RecordsId: 1, WriteCount: 9, TermStarts: []*record.TermStart{{Term: 20, WriteCount: 4}}}, true},
-		"a restore":          {&record.Lineage{RecordsId: 3, AcceptedTerm: 20}, false},
-		"other records":      {&record.Lineage{RecordsId: 3}, true},
-		"an earlier release": {nil, false},
+		"a failover":                     {&record.Lineage{RecordsId: 1, WriteCount: 9, TermStarts: []*record.TermStart{{Term: 20, WriteCount: 5}}}, false},
+		"a rollback":                     {&record.Lineage{RecordsId: 1, WriteCount: 9, TermStarts: []*record.TermStart{{Term: 20, WriteCount: 4}}}, true},
+		"a restore":                      {&record.Lineage{RecordsId: 3, AcceptedTerm: 20}, false},
+		"a restore of this backup":       {&record.Lineage{RecordsId: 3, AcceptedTerm: 20, Parent: &record.Lineage{RecordsId: 1, TermStarts: []*record.TermStart{{Term: 15, WriteCount: 5}}}}, false},
+		"a restore of an earlier backup": {&record.Lineage{RecordsId: 3, AcceptedTerm: 20, Parent: &record.Lineage{RecordsId: 1, TermStarts: []*record.TermStart{{Term: 15, WriteCount: 4}}}}, true},
+		"a restore of other records":     {&record.Lineage{RecordsId: 3, AcceptedTerm: 20, Parent: &record.Lineage{RecordsId: 2}}, true},
+		"other records":                  {&record.Lineage{RecordsId: 3}, true},
+		"an earlier release":             {nil, false},
 	} {
 		require.NoError(t, saveBackup(10, &record.Lineage{RecordsId: 1, WriteCount: 5}, true), name)
 		require.Equal(t, test.isRefused, saveBackup(20, test.lineage, false) != nil, name)
+	}
+}
+
+func TestFileThatIsNoBackupIsNotReplaced(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	for contents, isRefused := range map[string]bool{"": false, "the export of a disk": true} {
+		require.NoError(t, os.WriteFile(path, []byte(contents), 0o600))
+		_, err := Save(t.Context(), twoPageClient{}, path, false)
+		require.Equal(t, isRefused, errors.Is(err, errUnknownFile), "%q: %v", contents, err)
+		_, err = Save(t.Context(), twoPageClient{}, path, true)
+		require.NoError(t, err)
 	}
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -47,7 +48,11 @@ func (i *inventory) checkCoverage(path string) error {
 	previous := newInventory()
 	if file, err := os.Open(path); err == nil {
 		defer file.Close()
-		_ = Read(file, previous.addPage) // Whatever is readable counts.
+		// Of a damaged backup, whatever is readable counts.
+		info, statErr := file.Stat()
+		if err := Read(file, previous.addPage); errors.Is(err, errUnknownFile) && (statErr != nil || info.Size() > 0) {
+			return fmt.Errorf("%s is not replaced: %w. Name a new file, or pass --overwrite", path, err)
+		}
 	} else if !os.IsNotExist(err) {
 		return err
 	}
@@ -74,5 +79,10 @@ func (i *inventory) checkCoverage(path string) error {
 func (i *inventory) lacksWrites(previous *record.Leadership) bool {
 	lineage := previous.GetLineage()
 	position := &nodepb.LogPosition{LeaderTerm: previous.GetTerm(), RecordsId: lineage.GetRecordsId(), WriteCount: lineage.GetWriteCount()}
-	return !lineage.GetIsUnused() && witness.CheckPosition(i.leadership.GetLineage(), position, time.Now()) != nil
+	current := i.leadership.GetLineage()
+	// A confirmation gives up the writes that the records lack, so the backup may be their only copy.
+	if current.GetParent() != nil && position.RecordsId != current.RecordsId {
+		current = current.Parent
+	}
+	return !lineage.GetIsUnused() && witness.CheckPosition(current, position, time.Now()) != nil
 }

@@ -16,6 +16,9 @@ import (
 // refusalLifetime exceeds the time between two attempts of a refused node.
 const refusalLifetime = 10 * time.Second
 
+// maxParentTermCount bounds Lineage.Parent, which every transaction stores.
+const maxParentTermCount = 8
+
 // getConfirmationCode returns "" if the records are open, and have lately refused no node.
 func (t *Tracker) getConfirmationCode() string {
 	if t.GetState() == apiv1.RecordsState_RECORDS_STATE_OPEN && t.now.Sub(t.refusalTime) >= refusalLifetime {
@@ -40,10 +43,11 @@ func (t *Tracker) Confirm(code string) (isApplied bool, err error) {
 		return false, fmt.Errorf("the confirmation code %.20q is not the current one; run `drainless cluster reconcile` again", code)
 	}
 	witnesses, term := t.listPresentWitnesses(), getCurrentTerm(t.lineage)
+	parent := &record.Lineage{RecordsId: t.lineage.RecordsId, TermStarts: t.lineage.TermStarts[max(0, len(t.lineage.TermStarts)-maxParentTermCount):]}
 	t.editLineage()
 	t.lineage = &record.Lineage{
 		RecordsId: newID(t.config.Random), AcceptedTerm: max(term.Term+1, uint64(t.now.UnixMilli())), NeedsRestoreMarks: true, IsNewGeneration: true,
-		ConfirmationCode: code, Witnesses: witnesses, TermStarts: []*record.TermStart{{Term: term.Term, Id: term.Id}},
+		ConfirmationCode: code, Witnesses: witnesses, TermStarts: []*record.TermStart{{Term: term.Term, Id: term.Id}}, Parent: parent,
 	}
 	return false, nil
 }
