@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"math"
 	"strconv"
 	"strings"
 
@@ -48,9 +49,12 @@ func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) 
 		return formatEnumNumber(field.Enum(), value.Enum())
 	case protoreflect.Fixed64Kind:
 		return formatID(value.Uint())
-	default:
-		return value.Interface()
+	case protoreflect.DoubleKind:
+		if number := value.Float(); math.IsNaN(number) || math.IsInf(number, 0) { // Release 0.4.0 stored such numbers.
+			return value.String()
+		}
 	}
+	return value.Interface()
 }
 
 // formatEnum returns, for example, "rolled_back" for MIGRATION_STATE_ROLLED_BACK,

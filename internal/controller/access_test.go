@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -97,4 +98,27 @@ func TestAuditLogNamesTheRefusedBackupOfAViewer(t *testing.T) {
 	contents, err := os.ReadFile(c.controllers[0].log.Name())
 	require.NoError(t, err)
 	require.Regexp(t, `audit caller=frank role=viewer .* method=ExportRecords outcome=PermissionDenied`, string(contents))
+}
+
+func TestAuditLogTellsCertificatesApartAndNamesRefusedNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	for _, role := range []pki.Role{pki.RoleOperator, pki.RoleOperator, pki.RoleHost, pki.RoleStore} {
+		connection, err := transport.New(c.authority.Issue(role, "job"), nil).NewClient(c.addresses, pki.RoleController)
+		require.NoError(t, err)
+		defer connection.Close()
+		_, _ = apiv1.NewBackupServiceClient(connection).ExportRecords(c.ctx, &apiv1.ExportRecordsRequest{})
+		_, _ = apiv1.NewOperatorServiceClient(connection).ControlGuest(c.ctx, &apiv1.ControlGuestRequest{Name: "vm", Action: apiv1.GuestAction_GUEST_ACTION_READ_CONSOLE})
+	}
+	_, err := c.client.DeleteDisk(c.ctx, &apiv1.DeleteDiskRequest{Name: strings.Repeat("a", 5<<20)})
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+
+	contents, err := os.ReadFile(c.controllers[0].log.Name())
+	require.NoError(t, err)
+	for pattern, expectedCount := range map[string]int{
+		`role=operator .* method=ExportRecords outcome=OK`: 2, `role=operator .* method=ControlGuest`: 2,
+		`role=host .* outcome=PermissionDenied`: 2, `role=store .* outcome=PermissionDenied`: 2, `method=DeleteDisk outcome=InvalidArgument`: 1,
+	} {
+		require.Len(t, regexp.MustCompile(pattern).FindAll(contents, -1), expectedCount, pattern)
+	}
 }

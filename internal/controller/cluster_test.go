@@ -121,14 +121,15 @@ func (p *process) kill() {
 // stall for seconds under the race detector. So a test with that many, with thousands of calls in a row,
 // or with an external etcd is not parallel.
 type cluster struct {
-	t           testing.TB
-	ctx         context.Context
-	authority   *pkitest.Authority
-	controllers []*process
-	addresses   []string
-	client      *apiclient.Client
-	fleet       *simhost.Fleet
-	hostCount   int
+	t                testing.TB
+	ctx              context.Context
+	authority        *pkitest.Authority
+	controllers      []*process
+	addresses        []string
+	client           *apiclient.Client
+	fleet            *simhost.Fleet
+	hostCount        int
+	storeCredentials []*pki.Credentials
 	// positionDirectory has the nodes' position files.
 	positionDirectory string
 	// etcd is nil if the controllers embed theirs. otherEndpoints are its other members.
@@ -185,7 +186,11 @@ func (c *cluster) connectNodes(hostCount int) {
 	})
 	go c.fleet.Run(c.ctx)
 	newLinkConfig := func(role pki.Role, name string) nodelink.Config {
-		return nodelink.Config{Transport: transport.New(c.authority.Issue(role, name), nil), Addresses: c.addresses}
+		credentials := c.authority.Issue(role, name)
+		if role == pki.RoleStore {
+			c.storeCredentials = append(c.storeCredentials, credentials)
+		}
+		return nodelink.Config{Transport: transport.New(credentials, nil), Addresses: c.addresses}
 	}
 	for _, name := range listHostNames(hostCount) {
 		config := newLinkConfig(pki.RoleHost, name)

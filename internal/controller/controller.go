@@ -93,7 +93,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	nodeGateway := gateway.New(gateway.Config{
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
 	})
-	d.service = &leader.Service{Name: name, Election: election}
+	d.service = &leader.Service{Name: name, Election: election, Credentials: config.Credentials}
 	options := config.Transport.WithRevokedPeers().GetServerOptions(clientRoles...)
 	options = append(options, listGuardOptions(config.Logger, config.Credentials.GetRevocations())...)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.

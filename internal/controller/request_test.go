@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -54,4 +55,13 @@ func TestRequestIsRefusedBeforeItIsDecoded(t *testing.T) {
 	// A decoder would fail on these bytes.
 	require.Equal(t, codes.PermissionDenied, status.Code(sendAs(pki.RoleStore, []byte{0xff})))
 	require.ErrorContains(t, sendAs(pki.RoleOperator, make([]byte, 5<<20)), "expected at most 4194304")
+}
+
+func TestNumberThatIsNotFiniteIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	for _, number := range []float64{math.NaN(), math.Inf(1)} {
+		spec := &apiv1.VmSpec{Name: "vm", Vmm: &apiv1.VmSpec_Standin{Standin: &apiv1.StandinSpec{ZipfSkew: number}}}
+		require.ErrorContains(t, getError(c.client.CreateVm(c.ctx, &apiv1.CreateVmRequest{Spec: spec})), "expected a finite number")
+	}
 }

@@ -104,6 +104,12 @@ func (role Role) NewCommand() *cobra.Command {
 		if *pkiDirectory == "" {
 			return cli.FormatUsageError(`required flag "pki-directory" not set, on the command line, in the environment or in --config`)
 		}
+		// A reload and a check must end at once. At a boot, the clock may not be set yet.
+		if replace := flags.Lookup("replace"); !*isDryRun && (replace == nil || replace.Value.String() != "true") {
+			if waitForValidity(command.Context(), *pkiDirectory, NewLogger(command, level)) != nil {
+				return nil //nolint:nilerr // A signal has ended the daemon.
+			}
+		}
 		credentials, err := cli.LoadCredentials(*pkiDirectory, role.Name)
 		if err != nil {
 			return err

@@ -200,6 +200,7 @@ func (s *session[Message, Command]) buildHeartbeatAnswer(link *leaderLink) *Comm
 func (s *session[Message, Command]) addIdentity(envelope *relay.Envelope) *relay.Envelope {
 	envelope.Session, envelope.Node = s.id, s.node
 	envelope.CertificateSerialNumber, envelope.CertificateNotBeforeUnix = s.certificate.SerialNumber, s.certificate.NotBeforeUnix
+	envelope.CertificateAuthorityIds = s.certificate.AuthorityIDs
 	return envelope
 }
 

@@ -101,7 +101,7 @@ func (l *Leader) applyStoreHello(link *gatewayLink, envelope *relay.Envelope, he
 }
 
 func getCertificateID(envelope *relay.Envelope) pki.CertificateID {
-	return pki.CertificateID{SerialNumber: envelope.CertificateSerialNumber, NotBeforeUnix: envelope.CertificateNotBeforeUnix}
+	return pki.CertificateID{SerialNumber: envelope.CertificateSerialNumber, NotBeforeUnix: envelope.CertificateNotBeforeUnix, AuthorityIDs: envelope.CertificateAuthorityIds}
 }
 
 // loadRevocations returns a read-only set.

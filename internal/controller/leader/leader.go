@@ -61,6 +61,8 @@ type Leader struct {
 	recordsState atomic.Int32
 	// tickTime is when the core last ran its timers. It is nil until then.
 	tickTime atomic.Pointer[time.Time]
+	// firstStoreReportTime is nil until a store node has reached this term.
+	firstStoreReportTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	core  *core.Core

@@ -158,10 +158,19 @@ func newClosedStatus(records []record.Record) *apiv1.ClusterStatus {
 	return result
 }
 
-func (s *Service) ReconcileCluster(_ context.Context, request *apiv1.ReconcileClusterRequest) (*apiv1.Reconciliation, error) {
+func (s *Service) ReconcileCluster(ctx context.Context, request *apiv1.ReconcileClusterRequest) (*apiv1.Reconciliation, error) {
 	l, err := s.getElectedLeader()
 	if err != nil {
 		return nil, err
+	}
+	if mayConfirm, err := s.waitForNodeRevocations(ctx, l); err != nil {
+		return nil, err
+	} else if !mayConfirm && request.ConfirmationCode != "" {
+		return nil, status.Error(codes.FailedPrecondition, noStoreCause)
+	} else if !mayConfirm {
+		records := l.describeRecords()
+		records.Cause, records.ConfirmationCode = records.Cause+". "+noStoreCause, ""
+		return records, nil
 	}
 	if request.ConfirmationCode != "" {
 		var isApplied bool

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -17,8 +16,12 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
-// maxSerialNumberBits is the limit of RFC 5280.
-const maxSerialNumberBits = 160
+const (
+	// maxSerialNumberBits is the limit of RFC 5280.
+	maxSerialNumberBits = 160
+	// maxSyncedEntryCount bounds the work of one tick after a restore that lacks many revocations.
+	maxSyncedEntryCount = 256
+)
 
 // revocationSharing connects the revocations in the records with the list that the process enforces and passes on.
 type revocationSharing struct {
@@ -36,11 +39,7 @@ func (l *Leader) ShareRevocations(list *pki.RevocationList, sign vdisk.Signer) {
 }
 
 func (s *revocationSharing) publishEntries(entries []pki.RevocationEntry) {
-	tokens := make([][]byte, len(entries))
-	for index, entry := range entries {
-		tokens[index] = pki.SignRevocation(s.sign, entry)
-	}
-	_ = s.list.AddTokens(tokens...) // pki.Credentials.GrantSigner has checked the key.
+	_ = s.list.AddEntries(s.sign, entries...) // pki.Credentials.GrantSigner has checked the key.
 }
 
 // syncRevocations needs the mutex and the core.
@@ -49,11 +48,11 @@ func (l *Leader) syncRevocations() {
 	if s == nil || !l.core.Features.IsEnabled(feature.Records4) {
 		return
 	}
-	tail := s.list.GetTail(s.recordedCount)
-	for _, entry := range tail.Entries {
+	entries := s.list.GetTail(s.recordedCount).Entries
+	for _, entry := range entries[:min(len(entries), maxSyncedEntryCount)] {
 		l.revocations.AddEntry(entry)
+		s.recordedCount++
 	}
-	s.recordedCount = tail.TokenCount
 	if changed := l.revocations.TakeChangedEntries(); len(changed) > 0 {
 		l.core.Settle() // The action must follow the write.
 		l.queue.RunWhenWitnessed(func() { s.publishEntries(changed) })
@@ -69,30 +68,39 @@ func (l *Leader) checkCertificate(node pki.Identity, certificate pki.Certificate
 	return err
 }
 
-// enforceRevocation precedes the answer to a call that has revoked certificates of identity. So every
-// later connection is refused with the cause, instead of being accepted and closed at the next tick.
-func (s *Service) enforceRevocation(identity pki.Identity) {
+// enforceRevocation precedes the answer to a call that has added entry. So every later
+// connection is refused with the cause, instead of being accepted and closed at the next tick.
+func (s *Service) enforceRevocation(entry pki.RevocationEntry) {
 	if l := s.Elected.Load(); l != nil && l.sharing != nil {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.sharing.publishEntries([]pki.RevocationEntry{l.revocations.GetEntry(identity)})
+		l.sharing.publishEntries([]pki.RevocationEntry{entry})
 	}
 }
 
 // RevokeCertificates implements apiv1.OperatorServiceServer.
 func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeCertificatesRequest) (*apiv1.RevokeCertificatesResponse, error) {
-	now := time.Now()
-	entry, err := parseRevocation(request, now)
+	entry, err := parseRevocation(request, time.Now())
 	if err != nil {
 		return nil, apicall.NewInvalidError("%v", err)
 	}
 	caller, _ := transport.GetPeer(ctx) // The server has authenticated it.
-	if entry.Contains(caller, transport.GetPeerCertificate(ctx)) {
-		return nil, apicall.NewStateError("that would revoke the certificate of this call; use another operator's, or name the serial number of another one")
-	}
+	authorityIDs := s.Credentials.ListAuthorityIDs()
 	response, err := serveCall(ctx, s, request, callOptions{}, func(c *core.Core, _ *apiv1.RevokeCertificatesRequest) (*apiv1.RevokeCertificatesResponse, error) {
 		if err := c.Features.CheckEnabled(feature.Records4, "`pki revoke`"); err != nil {
 			return nil, err
+		}
+		if !c.Features.IsEnabled(feature.ScopedRevocations) {
+			authorityIDs = nil
+		}
+		serialNumbers := entry.Revocation.SerialNumbers
+		if request.SerialNumber == "" {
+			serialNumbers = s.listSparedSerialNumbers(c, entry)
+		}
+		entry.Revocation.SerialNumbers = nil
+		for _, serialNumber := range serialNumbers {
+			entry.Revocation.SerialNumbers = append(entry.Revocation.SerialNumbers, pki.ScopeSerialNumber(serialNumber, authorityIDs)...)
+		}
+		if entry.Contains(caller, transport.GetPeerCertificate(ctx)) {
+			return nil, apicall.NewStateError("that would revoke the certificate of this call; use another operator's, or name the serial number of another one")
 		}
 		if request.SerialNumber == "" && !request.Force {
 			if err := c.Machines.CheckRevokedName(entry.Identity); err != nil {
@@ -102,11 +110,22 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 		c.Machines.GetRevocations().AddEntry(entry)
 		return &apiv1.RevokeCertificatesResponse{}, nil
 	})
-	if err == nil {
-		s.enforceRevocation(entry.Identity)
+	if err != nil {
+		return nil, err
 	}
+	s.enforceRevocation(entry)
 	// A certificate that is issued after the answer must be valid.
-	return response, cmp.Or(err, clock.Sleep(ctx, time.Until(time.Unix(entry.Revocation.MinNotBeforeUnix, 0))))
+	return response, clock.Sleep(ctx, time.Until(time.Unix(entry.Revocation.MinNotBeforeUnix, 0)))
+}
+
+// listSparedSerialNumbers returns those of the certificates in use that the time of entry misses, because their issuer's clock was ahead.
+func (s *Service) listSparedSerialNumbers(c *core.Core, entry pki.RevocationEntry) (serialNumbers []string) {
+	for _, certificate := range append(s.Credentials.GetRevocations().ListFutureCertificates(entry.Identity), c.Machines.GetHostCertificate(entry.Identity)) {
+		if !entry.Revocation.Contains(certificate) {
+			serialNumbers = append(serialNumbers, certificate.SerialNumber)
+		}
+	}
+	return serialNumbers
 }
 
 func parseRevocation(request *apiv1.RevokeCertificatesRequest, now time.Time) (pki.RevocationEntry, error) {

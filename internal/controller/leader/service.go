@@ -21,10 +21,13 @@ import (
 // Service is the operator API of one controller, across its terms.
 type Service struct {
 	apiv1.UnimplementedOperatorServiceServer
-	Name     string
-	Election *etcd.Election
+	Name        string
+	Election    *etcd.Election
+	Credentials *pki.Credentials
 	// Elected is nil while this controller is not the leader. Its records may be closed, and its core not loaded.
 	Elected atomic.Pointer[Leader]
+	// hasNodeRevocations is set once waitForNodeRevocations has succeeded.
+	hasNodeRevocations atomic.Bool
 	// planMutex bounds the memory of the plans, each of which has a clone of the fleet.
 	planMutex sync.Mutex
 }
@@ -151,9 +154,14 @@ func (s *Service) ConfirmHostDown(ctx context.Context, request *apiv1.ConfirmHos
 }
 
 func (s *Service) RemoveHost(ctx context.Context, request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {
-	response, err := serveCall(ctx, s, request, callOptions{}, (*core.Core).RemoveHost)
+	var entry pki.RevocationEntry
+	response, err := serveCall(ctx, s, request, callOptions{}, func(c *core.Core, request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostResponse, error) {
+		response, err := c.RemoveHost(request)
+		entry = c.Machines.GetRevocations().GetEntry(pki.Identity{Role: pki.RoleHost, Name: request.Name})
+		return response, err
+	})
 	if err == nil {
-		s.enforceRevocation(pki.Identity{Role: pki.RoleHost, Name: request.Name})
+		s.enforceRevocation(entry)
 	}
 	return response, err
 }

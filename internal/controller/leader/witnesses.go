@@ -136,6 +136,9 @@ func (l *Leader) applyPositionReport(link *gatewayLink, envelope *relay.Envelope
 	if l.checkCertificate(node, getCertificateID(envelope)) != nil {
 		return // A removed node neither witnesses nor disproves the records. Its Hello gets the refusal.
 	}
+	if report.IsStore {
+		l.firstStoreReportTime.CompareAndSwap(nil, new(time.Now()))
+	}
 	switch err := l.tracker.Connect(l.lastReportedStream, node.Name, report); {
 	case err == nil && report.IsStore:
 		link.reports[envelope.Session], l.reportedStreams[l.lastReportedStream] = l.lastReportedStream, reportedStream{link, envelope.Session}

@@ -44,14 +44,15 @@ func StartLineage(previous *record.Leadership, term uint64, random *rand.Rand) *
 
 func newID(random *rand.Rand) uint64 { return random.Uint64() | 1 }
 
-var diskKeyPrefix, vmKeyPrefix = (&record.Disk{}).GetKey(), (&record.Vm{}).GetKey()
+// A revocation uses the records too, because nodes compare their revocations only beside a position.
+var usedKeyPrefixes = []string{(&record.Disk{}).GetKey(), (&record.Vm{}).GetKey(), strings.TrimSuffix((&record.Revocation{}).GetKey(), "/")}
 
 // AdvanceLineage returns a copy of lineage after one more write, which has changes.
 func AdvanceLineage(lineage *record.Lineage, changes []record.Change) *record.Lineage {
 	lineage = proto.CloneOf(lineage)
 	lineage.WriteCount++
 	lineage.IsUnused = lineage.IsUnused && !slices.ContainsFunc(changes, func(change record.Change) bool {
-		return strings.HasPrefix(change.Key, diskKeyPrefix) || strings.HasPrefix(change.Key, vmKeyPrefix)
+		return slices.ContainsFunc(usedKeyPrefixes, func(prefix string) bool { return strings.HasPrefix(change.Key, prefix) })
 	})
 	return lineage
 }

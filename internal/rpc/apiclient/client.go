@@ -131,9 +131,10 @@ func (c invoker) Invoke(ctx context.Context, method string, request, response an
 	c.addPending(1)
 	defer c.addPending(-1)
 
-	deadline := time.Now().Add(c.LeaderTimeout)
+	startTime := time.Now()
+	deadline := startTime.Add(c.LeaderTimeout)
 	for {
-		current, err := c.waitForLeader(ctx, deadline)
+		current, err := c.waitForLeader(ctx, startTime, deadline)
 		if err != nil {
 			return err
 		}
@@ -144,6 +145,11 @@ func (c invoker) Invoke(ctx context.Context, method string, request, response an
 		err = current.connection.Invoke(callCtx, method, request, response, append(options, grpc.Peer(&server))...)
 		stop()
 		cancel()
+		if status.Code(err) == codes.PermissionDenied && strings.Contains(err.Error(), pki.ErrRevoked.Error()) {
+			c.mutex.Lock()
+			c.dropLeader(current) // Only a new connection can use a new certificate.
+			c.mutex.Unlock()
+		}
 		wasAborted := status.Code(err) == codes.Canceled && current.ctx.Err() != nil
 		if ctx.Err() != nil || (status.Code(err) != codes.Unavailable && !wasAborted) {
 			return err
@@ -188,10 +194,10 @@ func (c *Client) addPending(delta int) {
 	c.pendingCount += delta
 }
 
-func (c *Client) waitForLeader(ctx context.Context, deadline time.Time) (*leader, error) {
+func (c *Client) waitForLeader(ctx context.Context, startTime, deadline time.Time) (*leader, error) {
 	for {
 		c.mutex.Lock()
-		current, found, cause := c.leader, c.leaderFound, c.probeError
+		current, found, cause, isCauseRecent := c.leader, c.leaderFound, c.probeError, c.reachedTime.After(startTime)
 		c.mutex.Unlock()
 		switch {
 		case ctx.Err() != nil:
@@ -203,7 +209,7 @@ func (c *Client) waitForLeader(ctx context.Context, deadline time.Time) (*leader
 				strings.Join(c.addresses, ", "), c.LeaderTimeout, status.Convert(cause).Message())
 		case current != nil:
 			return current, nil
-		case status.Code(cause) == codes.PermissionDenied:
+		case status.Code(cause) == codes.PermissionDenied && isCauseRecent:
 			return nil, cause // The certificate is revoked, or has a role without access.
 		}
 		for _, wakeup := range c.wakeups {

@@ -181,7 +181,7 @@ func runConnection[Message, Command any](ctx context.Context, config Config, add
 		return false, cmp.Or(context.Cause(ctx), err)
 	}
 	watchdog.Stop()
-	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, ctx: ctx, cancel: cancel, state: state, connection: connection}
+	stream := &monitoredStream[Message, Command]{inner: inner, watchdog: watchdog, ctx: ctx, cancel: cancel, state: state, connection: connection, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 	stream.compareRevocations(0) // A controller whose records are closed sends no digest, and may lack them all.
 	checkStream := func() error {
 		if ctx.Err() != nil || !stream.wasAnswered.Load() {
@@ -210,12 +210,19 @@ type monitoredStream[Message, Command any] struct {
 	wasAnswered atomic.Bool
 	state       *linkState
 	connection  *grpc.ClientConn
+	logger      *slog.Logger
+	// hasLoggedExchange is set by the first failed exchange of revocations.
+	hasLoggedExchange atomic.Bool
 }
 
 // compareRevocations starts an exchange unless the node's list has digest. The next heartbeat repeats one that fails.
 func (s *monitoredStream[Message, Command]) compareRevocations(digest uint64) {
 	if client := &s.state.revocations; client.List.GetDigest() != digest {
-		go func() { _ = client.Exchange(s.ctx, s.connection) }()
+		go func() {
+			if err := client.Exchange(s.ctx, s.connection); err != nil && s.ctx.Err() == nil && s.wasAnswered.Load() && !s.hasLoggedExchange.Swap(true) {
+				s.logger.Warn("cannot exchange the revoked certificates with the controller", "error", err)
+			}
+		}()
 	}
 }
 

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/ed25519"
 	"crypto/x509"
+	"encoding/hex"
 	"encoding/pem"
 	"fmt"
 )
@@ -11,11 +12,7 @@ import (
 // a TLS client that takes only a CA file. Their signatures are arbitrary, since none of a trust anchor is verified.
 func (c *Credentials) EncodeTrustAnchors(role Role) (anchors []byte, err error) {
 	signer := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	for block, rest := pem.Decode(c.getMaterial().authorityPEM); block != nil; block, rest = pem.Decode(rest) {
-		authority, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			continue // AppendCertsFromPEM has skipped it too.
-		}
+	for _, authority := range c.parseAuthorities() {
 		for _, other := range allRoles {
 			if other != role {
 				authority.ExcludedDNSDomains = append(authority.ExcludedDNSDomains, other.GetServerName())
@@ -26,7 +23,27 @@ func (c *Credentials) EncodeTrustAnchors(role Role) (anchors []byte, err error) 
 		if err != nil {
 			return nil, fmt.Errorf("constrain the CA %q to the role %s: %w", authority.Subject, role, err)
 		}
-		anchors = append(anchors, pem.EncodeToMemory(&pem.Block{Type: block.Type, Bytes: der})...)
+		anchors = append(anchors, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
 	}
 	return anchors, nil
+}
+
+// ListAuthorityIDs returns the key ids of the trusted CAs, or nil if one of them has none.
+func (c *Credentials) ListAuthorityIDs() (ids []string) {
+	for _, authority := range c.parseAuthorities() {
+		if len(authority.SubjectKeyId) == 0 {
+			return nil
+		}
+		ids = append(ids, hex.EncodeToString(authority.SubjectKeyId))
+	}
+	return ids
+}
+
+func (c *Credentials) parseAuthorities() (authorities []*x509.Certificate) {
+	for block, rest := pem.Decode(c.getMaterial().authorityPEM); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil { // AppendCertsFromPEM has skipped the others too.
+			authorities = append(authorities, authority)
+		}
+	}
+	return authorities
 }

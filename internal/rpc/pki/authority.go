@@ -14,8 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	"drainless/internal/platform/atomicfile"
 )
 
 const (
@@ -70,16 +68,7 @@ func writeAuthority(directory string, certificate []byte, key any) error {
 		return err
 	}
 	// The certificate is written last because it marks the authority as complete.
-	if err := writeCertificate(directory, authorityCertificateFile, certificate); err != nil {
-		return err
-	}
-	// Unlike a node's files, these cannot be generated again.
-	for _, name := range []string{authorityKeyFile, grantPrivateKeyFile, grantPublicKeyFile, authorityCertificateFile, "."} {
-		if err := atomicfile.SyncPath(filepath.Join(directory, name)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return writeCertificate(directory, authorityCertificateFile, certificate)
 }
 
 // Issue writes the credentials of one node to outputDirectory, replacing any

@@ -36,10 +36,11 @@ type Credentials struct {
 
 // tlsMaterial is one consistent version of the TLS files.
 type tlsMaterial struct {
-	certificates []tls.Certificate
-	authorities  *x509.CertPool
-	authorityPEM []byte
-	expiryTime   time.Time
+	certificates  []tls.Certificate
+	authorities   *x509.CertPool
+	authorityPEM  []byte
+	expiryTime    time.Time
+	certificateID CertificateID
 }
 
 type fileStamps [3]struct{ modifiedUnixNanoseconds, sizeBytes int64 }
@@ -99,7 +100,7 @@ func (c *Credentials) GetGrantPublicKey() ed25519.PublicKey { return c.grantPubl
 
 // CheckOwnRevocation returns an ErrRevoked if this process knows that its own certificate is revoked.
 func (c *Credentials) CheckOwnRevocation() error {
-	return c.revocations.CheckCertificate(c.identity, GetCertificateID(c.getMaterial().certificates[0].Leaf))
+	return c.revocations.CheckCertificate(c.identity, c.getMaterial().certificateID)
 }
 
 // GrantSigner returns the signer of tokens. Only a controller has its key.
@@ -243,5 +244,8 @@ func (c *Credentials) readMaterial() (*tlsMaterial, Identity, error) {
 	}
 	expiryTime := slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	identity, err := ParseIdentity(certificate.Leaf)
-	return &tlsMaterial{certificates: []tls.Certificate{certificate}, authorities: authorities, authorityPEM: authorityPEM, expiryTime: expiryTime}, identity, err
+	return &tlsMaterial{
+		certificates: []tls.Certificate{certificate}, authorities: authorities, authorityPEM: authorityPEM,
+		expiryTime: expiryTime, certificateID: GetCertificateID(certificate.Leaf, chains...),
+	}, identity, err
 }

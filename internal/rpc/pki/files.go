@@ -24,9 +24,9 @@ const (
 	grantPrivateKeyFile      = "grant.key"
 )
 
-// writeFile replaces a file atomically, with mode 0600.
+// writeFile replaces a file atomically and durably, with mode 0600.
 func writeFile(directory, name string, contents []byte) error {
-	return atomicfile.Replace(filepath.Join(directory, name), atomicfile.WriteBytes(contents))
+	return atomicfile.ReplaceDurably(filepath.Join(directory, name), atomicfile.WriteBytes(contents))
 }
 
 // installGrantFiles leaves in outputDirectory the grant files that role may have, and no other.

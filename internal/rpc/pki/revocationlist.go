@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"drainless/internal/platform/atomicfile"
 	"drainless/internal/rpc/vdisk"
@@ -35,7 +36,7 @@ type RevocationEntry struct {
 // Contains reports whether a RevocationList with e refuses the certificate of peer.
 func (e RevocationEntry) Contains(peer Identity, certificate CertificateID) bool {
 	return normalizeIdentity(peer) == normalizeIdentity(e.Identity) && e.Revocation.Contains(certificate) ||
-		peer.Role != RoleController && slices.Contains(e.Revocation.SerialNumbers, certificate.SerialNumber)
+		peer.Role != RoleController && certificate.isListedIn(e.Revocation.SerialNumbers)
 }
 
 // IsRevokedInAnyCase reports whether a revocation matches the role's names case-insensitively.
@@ -65,14 +66,17 @@ type RevocationList struct {
 
 	mutex sync.Mutex
 	// entries[i] is the content of tokens[i].
-	tokens     [][]byte
-	entries    []RevocationEntry
-	hashes     map[[sha256.Size]byte]bool
-	digest     uint64
+	tokens  [][]byte
+	entries []RevocationEntry
+	hashes  map[[sha256.Size]byte]bool
+	digest  uint64
+	// byIdentity has only the times of the entries.
 	byIdentity map[Identity]Revocation
-	// serialNumbers has those of all entries.
-	serialNumbers map[string]bool
-	watchers      map[*revocationWatcher]struct{}
+	// serialNumbers has those of all entries, by their form without a CA.
+	serialNumbers map[string][]string
+	// futureCertificates has those that were checked before their NotBeforeUnix, so their issuer's clock is ahead.
+	futureCertificates map[Identity][]CertificateID
+	watchers           map[*revocationWatcher]struct{}
 	// path is empty without OpenFile.
 	path      string
 	saveMutex sync.Mutex
@@ -95,7 +99,7 @@ type RevocationTail struct {
 
 func newRevocationList(verify vdisk.Verifier) *RevocationList {
 	return &RevocationList{
-		verify: verify, id: rand.Uint64(), serialNumbers: map[string]bool{},
+		verify: verify, id: rand.Uint64(), serialNumbers: map[string][]string{}, futureCertificates: map[Identity][]CertificateID{},
 		hashes: map[[sha256.Size]byte]bool{}, byIdentity: map[Identity]Revocation{}, watchers: map[*revocationWatcher]struct{}{},
 	}
 }
@@ -157,11 +161,47 @@ func (l *RevocationList) addToken(token []byte) (isNew bool, err error) {
 	l.hashes[hash], l.digest = true, l.digest+binary.LittleEndian.Uint64(hash[:])
 	l.tokens, l.entries = append(l.tokens, token), append(l.entries, entry)
 	identity := normalizeIdentity(entry.Identity)
-	l.byIdentity[identity], _ = l.byIdentity[identity].Merge(entry.Revocation)
-	for _, serialNumber := range entry.Revocation.SerialNumbers {
-		l.serialNumbers[serialNumber] = true
+	l.byIdentity[identity], _ = l.byIdentity[identity].Merge(Revocation{MinNotBeforeUnix: entry.Revocation.MinNotBeforeUnix})
+	for _, scoped := range entry.Revocation.SerialNumbers {
+		if serialNumber, _, _ := strings.Cut(scoped, authoritySeparator); !slices.Contains(l.serialNumbers[serialNumber], scoped) {
+			l.serialNumbers[serialNumber] = append(l.serialNumbers[serialNumber], scoped)
+		}
 	}
 	return true, nil
+}
+
+// AddEntries signs and adds what the list lacks of entries. Each time and each serial number
+// gets its own token, so that the list grows only with the number of revocations.
+func (l *RevocationList) AddEntries(sign vdisk.Signer, entries ...RevocationEntry) error {
+	var tokens [][]byte
+	for _, entry := range l.splitMissingEntries(entries) {
+		tokens = append(tokens, SignRevocation(sign, entry))
+	}
+	return l.AddTokens(tokens...)
+}
+
+func (l *RevocationList) splitMissingEntries(entries []RevocationEntry) (missing []RevocationEntry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, entry := range entries {
+		if minNotBefore := entry.Revocation.MinNotBeforeUnix; minNotBefore > l.byIdentity[normalizeIdentity(entry.Identity)].MinNotBeforeUnix {
+			missing = append(missing, RevocationEntry{entry.Identity, Revocation{MinNotBeforeUnix: minNotBefore}})
+		}
+		for _, scoped := range entry.Revocation.SerialNumbers {
+			if serialNumber, _, _ := strings.Cut(scoped, authoritySeparator); !slices.Contains(l.serialNumbers[serialNumber], scoped) {
+				missing = append(missing, RevocationEntry{entry.Identity, Revocation{SerialNumbers: []string{scoped}}})
+			}
+		}
+	}
+	return missing
+}
+
+// ListFutureCertificates returns the certificates of peer that this process has checked before their time of issue.
+// A revocation by time would miss them.
+func (l *RevocationList) ListFutureCertificates(peer Identity) []CertificateID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.futureCertificates[normalizeIdentity(peer)])
 }
 
 func (l *RevocationList) takeRevokedWatchers() (revoked []*revocationWatcher) {
@@ -184,9 +224,13 @@ func (l *RevocationList) CheckCertificate(peer Identity, certificate Certificate
 }
 
 func (l *RevocationList) checkLocked(peer Identity, certificate CertificateID) error {
-	revocation, exists := l.byIdentity[normalizeIdentity(peer)]
-	if exists && revocation.Contains(certificate) || peer.Role != RoleController && l.serialNumbers[certificate.SerialNumber] {
-		return fmt.Errorf("certificate %s of %s %w; it needs a new one from `pki issue`", certificate.SerialNumber, peer, ErrRevoked)
+	identity := normalizeIdentity(peer)
+	revocation, exists := l.byIdentity[identity]
+	if exists && revocation.Contains(certificate) || peer.Role != RoleController && certificate.isListedIn(l.serialNumbers[certificate.SerialNumber]) {
+		return fmt.Errorf("certificate %s of %s %w; %s", certificate.SerialNumber, peer, ErrRevoked, revocation.DescribeRemedy(certificate))
+	}
+	if certificate.NotBeforeUnix > time.Now().Unix() && !slices.Contains(l.futureCertificates[identity], certificate) {
+		l.futureCertificates[identity] = append(l.futureCertificates[identity], certificate)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ package revocation
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +17,8 @@ import (
 
 const (
 	exchangeTimeout = 10 * time.Second
-	// maxUploadCount keeps a request below a controller's limit on its size.
-	maxUploadCount = 1000
+	// maxPageBytes keeps the tokens of a message below a controller's limit on a request.
+	maxPageBytes = 1 << 20
 )
 
 // Service implements nodepb.RevocationServiceServer.
@@ -35,14 +34,24 @@ func (s Service) ExchangeRevocations(_ context.Context, request *nodepb.Exchange
 	}
 	tail := s.List.GetTail(0)
 	response := &nodepb.ExchangeRevocationsResponse{Digest: tail.Digest, ListId: tail.ListID, TokenCount: uint32(tail.TokenCount)}
-	switch {
-	case request.Digest == tail.Digest:
-	case request.ListId == tail.ListID:
-		response.Tokens = tail.Tokens[min(int(request.TokenCount), tail.TokenCount):]
-	default:
-		response.Tokens = tail.Tokens
+	if request.Digest != tail.Digest {
+		offset := 0
+		if request.ListId == tail.ListID {
+			offset = min(int(request.TokenCount), tail.TokenCount)
+		}
+		response.Tokens = getPage(tail.Tokens[offset:])
+		response.TokenCount = uint32(offset + len(response.Tokens))
 	}
 	return response, nil
+}
+
+// getPage returns the first tokens, and at least one if there is any.
+func getPage(tokens [][]byte) [][]byte {
+	count := 0
+	for sizeBytes := 0; count < len(tokens) && sizeBytes < maxPageBytes; count++ {
+		sizeBytes += len(tokens[count])
+	}
+	return tokens[:count]
 }
 
 // Client keeps List equal to the lists of the controllers. It is safe for concurrent use.
@@ -60,28 +69,35 @@ func (c *Client) Exchange(ctx context.Context, connection grpc.ClientConnInterfa
 		return nil
 	}
 	defer c.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	isComplete, err := c.sendTokens(ctx, connection, nil)
-	for tokens := range slices.Chunk(c.List.GetTail(0).Tokens, maxUploadCount) {
-		if isComplete || err != nil {
-			break
+	unsent := c.List.GetTail(0).Tokens
+	var page [][]byte
+	for {
+		response, err := c.sendTokens(ctx, connection, page)
+		if err != nil || response.Digest == c.List.GetDigest() {
+			return err
 		}
-		isComplete, err = c.sendTokens(ctx, connection, tokens)
+		// Only once the controller has sent everything does a difference show that it lacks a token.
+		if page = nil; len(response.Tokens) == 0 {
+			if len(unsent) == 0 {
+				return nil
+			}
+			page = getPage(unsent)
+			unsent = unsent[len(page):]
+		}
 	}
-	return err
 }
 
-// sendTokens reports whether the controller has every token of List afterwards.
-func (c *Client) sendTokens(ctx context.Context, connection grpc.ClientConnInterface, tokens [][]byte) (isComplete bool, err error) {
+func (c *Client) sendTokens(ctx context.Context, connection grpc.ClientConnInterface, tokens [][]byte) (*nodepb.ExchangeRevocationsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
 	request := &nodepb.ExchangeRevocationsRequest{Tokens: tokens, Digest: c.List.GetDigest(), ListId: c.listID, TokenCount: c.tokenCount}
 	response, err := nodepb.NewRevocationServiceClient(connection).ExchangeRevocations(ctx, request)
 	if err == nil {
 		err = c.List.AddTokens(response.Tokens...)
 	}
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	c.listID, c.tokenCount = response.ListId, response.TokenCount
-	return response.Digest == c.List.GetDigest(), nil
+	return response, nil
 }

@@ -52,7 +52,8 @@ func newSecureConn(ctx context.Context, tcp net.Conn, newSide func(net.Conn, *tl
 func (c *secureConn) Peer() pki.Identity { return c.peer }
 
 func (c *secureConn) PeerCertificate() pki.CertificateID {
-	return pki.GetCertificateID(c.tls.ConnectionState().PeerCertificates[0])
+	state := c.tls.ConnectionState()
+	return pki.GetCertificateID(state.PeerCertificates[0], state.VerifiedChains...)
 }
 
 func (c *secureConn) NegotiatedProtocol() string { return c.tls.ConnectionState().NegotiatedProtocol }

@@ -77,13 +77,22 @@ func (r *Revocations) AddEntry(entry pki.RevocationEntry) {
 	if !hasGrown {
 		return
 	}
-	r.byIdentity[identity], r.changed = merged, append(r.changed, pki.RevocationEntry{Identity: identity, Revocation: merged})
+	r.byIdentity[identity], r.changed = merged, append(r.changed, entry)
 	r.group.Create(&record.Revocation{Role: string(identity.Role), Name: identity.Name, MinNotBeforeUnix: merged.MinNotBeforeUnix, SerialNumbers: merged.SerialNumbers})
 }
 
 // GetEntry returns everything that is revoked of identity.
 func (r *Revocations) GetEntry(identity pki.Identity) pki.RevocationEntry {
 	return pki.RevocationEntry{Identity: identity, Revocation: r.byIdentity[identity]}
+}
+
+// GetHostCertificate returns the newest certificate with which identity was admitted as a host, or the zero value.
+func (r *Registry) GetHostCertificate(identity pki.Identity) pki.CertificateID {
+	h := r.hosts[identity.Name]
+	if h == nil || identity.Role != pki.RoleHost {
+		return pki.CertificateID{}
+	}
+	return pki.CertificateID{SerialNumber: h.CertificateSerialNumber, NotBeforeUnix: h.CertificateNotBeforeUnix}
 }
 
 // ListEntries returns all revocations, in no order.
@@ -94,7 +103,7 @@ func (r *Revocations) ListEntries() (entries []pki.RevocationEntry) {
 	return entries
 }
 
-// TakeChangedEntries returns the revocations that have grown since its last call.
+// TakeChangedEntries returns the entries that have added something since its last call.
 func (r *Revocations) TakeChangedEntries() (changed []pki.RevocationEntry) {
 	changed, r.changed = r.changed, nil
 	return changed
@@ -103,7 +112,7 @@ func (r *Revocations) TakeChangedEntries() (changed []pki.RevocationEntry) {
 // CheckCertificate returns an error if the certificate of identity is revoked.
 func (r *Revocations) CheckCertificate(identity pki.Identity, certificate pki.CertificateID) error {
 	if revocation, exists := r.byIdentity[identity]; exists && revocation.Contains(certificate) {
-		return fmt.Errorf("the certificate of %s %s was revoked at its removal or by `pki revoke`; it joins again with a new one from `pki issue`", identity.Role, identity.Name)
+		return fmt.Errorf("the certificate of %s %s was revoked at its removal or by `pki revoke`; %s", identity.Role, identity.Name, revocation.DescribeRemedy(certificate))
 	}
 	return nil
 }

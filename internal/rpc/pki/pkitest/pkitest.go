@@ -2,8 +2,14 @@
 package pkitest
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +29,20 @@ func NewAuthority(t testing.TB) *Authority {
 	authority := &Authority{Directory: filepath.Join(t.TempDir(), "authority"), t: t}
 	require.NoError(t, pki.CreateAuthority(authority.Directory))
 	return authority
+}
+
+// IssueWithClockOffset writes credentials to directory, as an issuer would whose clock is ahead by offset.
+func (a *Authority) IssueWithClockOffset(directory string, role pki.Role, name string, offset time.Duration) {
+	a.t.Helper()
+	require.NoError(a.t, pki.Issue(a.Directory, directory, role, name))
+	authority, err := tls.LoadX509KeyPair(filepath.Join(a.Directory, "ca.crt"), filepath.Join(a.Directory, "ca.key"))
+	require.NoError(a.t, err)
+	issued, err := tls.LoadX509KeyPair(filepath.Join(directory, "node.crt"), filepath.Join(directory, "node.key"))
+	require.NoError(a.t, err)
+	issued.Leaf.NotBefore = issued.Leaf.NotBefore.Add(offset)
+	encoded, err := x509.CreateCertificate(rand.Reader, issued.Leaf, authority.Leaf, issued.Leaf.PublicKey, authority.PrivateKey)
+	require.NoError(a.t, err)
+	require.NoError(a.t, os.WriteFile(filepath.Join(directory, "node.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
 }
 
 // Issue returns new credentials for a node.
