@@ -1348,8 +1348,10 @@ type AttachDiskRequest struct {
 	Name     string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	DiskName string `protobuf:"bytes,3,opt,name=disk_name,json=diskName,proto3" json:"disk_name,omitempty"`
 	// Zero selects the value of the VM's first disk.
-	QueueCount    uint32 `protobuf:"varint,4,opt,name=queue_count,json=queueCount,proto3" json:"queue_count,omitempty"`
-	QueueDepth    uint32 `protobuf:"varint,5,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
+	QueueCount uint32 `protobuf:"varint,4,opt,name=queue_count,json=queueCount,proto3" json:"queue_count,omitempty"`
+	QueueDepth uint32 `protobuf:"varint,5,opt,name=queue_depth,json=queueDepth,proto3" json:"queue_depth,omitempty"`
+	// Required for a stand-in VM, whose workload destroys the disk's data.
+	Overwrite     bool `protobuf:"varint,6,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1419,13 @@ func (x *AttachDiskRequest) GetQueueDepth() uint32 {
 		return x.QueueDepth
 	}
 	return 0
+}
+
+func (x *AttachDiskRequest) GetOverwrite() bool {
+	if x != nil {
+		return x.Overwrite
+	}
+	return false
 }
 
 // The answer comes once a running guest has released the disk. After ABORTED the request stays pending.
@@ -1597,7 +1606,7 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\x14max_bytes_per_second\x18\x05 \x01(\x04H\x02R\x11maxBytesPerSecond\x88\x01\x01B\r\n" +
 	"\v_size_bytesB\v\n" +
 	"\t_max_iopsB\x17\n" +
-	"\x15_max_bytes_per_second\"\xa5\x01\n" +
+	"\x15_max_bytes_per_second\"\xc3\x01\n" +
 	"\x11AttachDiskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +
@@ -1606,7 +1615,8 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\vqueue_count\x18\x04 \x01(\rR\n" +
 	"queueCount\x12\x1f\n" +
 	"\vqueue_depth\x18\x05 \x01(\rR\n" +
-	"queueDepth\"c\n" +
+	"queueDepth\x12\x1c\n" +
+	"\toverwrite\x18\x06 \x01(\bR\toverwrite\"c\n" +
 	"\x11DetachDiskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x12\n" +

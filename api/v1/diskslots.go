@@ -1,5 +1,7 @@
 package apiv1
 
+import "slices"
+
 // MaxDiskCount bounds the disks of a VM, and DiskSpec.BridgeSlot.
 const MaxDiskCount = 16
 
@@ -20,6 +22,13 @@ func (x *VmSpec) ListBridgeDiskIDs() (ids []uint64) {
 		}
 	}
 	return ids
+}
+
+// HasDiskSettings reports whether a disk has a limit, or has had a change of its settings. x may be nil.
+func (x *VmSpec) HasDiskSettings() bool {
+	return slices.ContainsFunc(x.GetDisks(), func(disk *DiskSpec) bool {
+		return disk.Revision != 0 || disk.MaxIops != 0 || disk.MaxBytesPerSecond != 0
+	})
 }
 
 // FindDisk returns the index in Disks of the disk with id, or -1. x may be nil.

@@ -39,7 +39,7 @@ func (o *observations) addToReport(report *nodepb.CopyReport) {
 
 func (v *vm) addDisksToReport(report *nodepb.CopyReport) {
 	if current, exists := v.host.Machine.GetCopy().(*lifecycle.Instance); exists {
-		report.BridgeDiskIds = current.ListBridgeDiskIDs()
+		report.BridgeDiskIds, report.HasDiskSettings = current.ListBridgeDiskIDs(), current.HasDiskSettings()
 	}
 }
 

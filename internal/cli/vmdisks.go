@@ -15,11 +15,13 @@ func newVMAttachCommand() *cobra.Command {
 	overwrite := command.Flags().Bool("overwrite", false, "attach the disk to a stand-in VM, whose test workload overwrites it")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		request.Name, request.DiskName = arguments[0], arguments[1]
+		// A controller of release 0.4.0 has no such guard, and refuses the field.
 		if vm, err := client.GetVm(command.Context(), &apiv1.GetVmRequest{Name: request.Name}); err != nil {
 			return err
 		} else if vm.Spec.GetStandin() != nil && !*overwrite {
 			return FormatUsageError("VM %q is a stand-in, whose test workload would destroy the data of disk %q; pass --overwrite to allow that", request.Name, request.DiskName)
 		}
+		request.Overwrite = *overwrite
 		vm, err := client.AttachDisk(command.Context(), request)
 		if err != nil {
 			return err

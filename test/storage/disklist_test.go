@@ -22,7 +22,7 @@ func TestStoppedVMChangesItsDisksAndARestoreFollows(t *testing.T) {
 	}
 	c.RunCommand("vm", "stop", "other")
 	c.RunCommand("vm", "detach", "other", "other-1")
-	c.requireRefusal("vm detach other other-0", "is the last one")
+	c.requireRefusal("vm detach other other-0", "is the first one")
 	c.requireRefusal("vm detach other absent", "has no disk")
 	c.requireRefusal("vm attach other other-1", "would destroy the data")
 	c.requireRefusal("vm attach other db-0 --overwrite", `is attached to VM "db"`)

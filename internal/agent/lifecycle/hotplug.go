@@ -26,6 +26,9 @@ const diskChangeTimeout = 15 * time.Second
 // ListBridgeDiskIDs returns nodepb.CopyReport.BridgeDiskIds.
 func (i *Instance) ListBridgeDiskIDs() []uint64 { return i.assignment.GetSpec().ListBridgeDiskIDs() }
 
+// HasDiskSettings returns nodepb.CopyReport.HasDiskSettings.
+func (i *Instance) HasDiskSettings() bool { return i.assignment.GetSpec().HasDiskSettings() }
+
 // changeDisks runs change as work, outside any handoff. change passes each new assignment to save.
 func (i *Instance) changeDisks(grantNumber uint32, change func(context.Context, vmm.DiskPlugger, func(*nodepb.Assignment) error) error, done func(error)) {
 	var saved *nodepb.Assignment

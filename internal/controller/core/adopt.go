@@ -9,7 +9,6 @@ import (
 
 	"drainless/internal/controller/core/calls"
 
-	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/text"
 
 	"google.golang.org/grpc/codes"
@@ -21,7 +20,6 @@ import (
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
-	"drainless/internal/platform/sliceset"
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -116,7 +114,7 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		if err == nil {
 			break
 		}
-		c.indexGrantedDisks(placeholder, h, reply.Assignment)
+		c.protectGrantedDisks(placeholder, h, reply.Assignment)
 		if reason := text.TruncateReason(err.Error()); reason != placeholder.Reason {
 			placeholder.Reason = reason
 			c.config.Logger.Warn("a VM that has no record cannot be adopted", "host", h.Name, "vm_id", text.FormatID(vmID), "reason", reason)
@@ -129,20 +127,9 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 	}
 }
 
-// indexGrantedDisks protects the disks of a VM that cannot be adopted.
-func (c *Core) indexGrantedDisks(placeholder *vm, h *host, assignment *nodepb.Assignment) {
-	report, specs := h.reports[placeholder.Spec.Id], assignment.GetSpec().ListStoreDisks()
-	for index, spec := range specs[:min(len(specs), len(assignment.GetDisks()), maxDisksPerVM+1)] {
-		if !c.isGrantOfCopy(assignment.Disks[index].Grant, spec.Id, h, report) {
-			continue
-		}
-		placeholder.hasShownGrant, c.unknownVMsByDisk[spec.Id] = true, sliceset.Add(c.unknownVMsByDisk[spec.Id], report.VmId)
-	}
-}
-
 // ensureDescription asks h for the assignment of its copy. It returns nil until h has replied with success.
 func (c *Core) ensureDescription(v *vm, h *host) *nodepb.CommandReply {
-	k := v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.Describe, Number: uint64(h.reports[v.Spec.Id].GrantNumber)})
+	k := v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.Describe, Number: getDescriptionNumber(h.reports[v.Spec.Id])})
 	k.SendUntilSuccess(func() *nodepb.HostCommand {
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_Describe{Describe: &nodepb.DescribeCopy{VmId: v.Spec.Id}}}
 	})
@@ -174,58 +161,34 @@ func (c *Core) isGrantOfCopy(token []byte, diskID uint64, h *host, report *nodep
 	return err == nil && grant == expected && (grant.Scope.VM == 0 || grant.Scope.VM == report.VmId)
 }
 
-// verifyGrants checks that reply has a signed grant of each disk of v for the copy
-// on h. It discards an assignment that fails the check.
-func (c *Core) verifyGrants(v *vm, h *host, reply *nodepb.CommandReply) (isValid bool) {
-	report := h.reports[v.Spec.Id]
-	if reply.GetAssignment() == nil {
-		return false
-	}
-	if len(reply.Assignment.GetSpec().GetDisks()) > 0 && !hasSameDisks(v.Spec, reply.Assignment.Spec) {
-		return acceptsOtherDisks(c, v, h, reply.Assignment)
-	}
-	diskAssignments := reply.Assignment.Disks
-	for index, d := range v.disks[:len(v.Spec.Disks)] { // adoptVariablesDisk checks the other one.
-		if index >= len(diskAssignments) || !c.isGrantOfCopy(diskAssignments[index].Grant, d.Id, h, report) {
-			c.config.Logger.Warn("ignoring a copy whose host has no signed grant",
-				"vm", v.Spec.Name, "disk", d.Name, "host", h.Name, "grant", report.GrantNumber)
-			// Later reconciliations must not verify and log the same reply again.
-			reply.Assignment = nil
-			return false
-		}
-	}
-	return true
-}
-
 // adoptVM writes the records of a VM and its disks in one group, and moves the placeholder's reporters to it.
 func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) error {
 	report := h.reports[placeholder.Spec.Id]
 	spec, settings := proto.CloneOf(cmp.Or(assignment.GetSpec(), &apiv1.VmSpec{})), extractSettings(assignment)
 	spec.Pool, spec.Group = settings.Pool, settings.Group
-	diskRecords, err := c.verifyAssignment(h, report, spec, assignment.GetDisks())
-	if err = cmp.Or(err, validateSettings(settings)); err != nil {
+	if spec.Id != report.VmId {
+		return fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", text.FormatID(spec.Id), len(assignment.GetDisks()), len(spec.ListStoreDisks()))
+	}
+	if err := c.validateSpecLimits(spec); err != nil {
+		return err
+	}
+	missing, err := c.verifyDisks(placeholder, h, spec, assignment.GetDisks())
+	if err = cmp.Or(err, c.config.ValidateSpec(spec), validateSettings(settings)); err != nil {
 		return err
 	}
 	testhook.MarkBranch("controller.adopted_vm")
 	if _, isTaken := c.vmsByName.Get(spec.Name); isTaken {
 		spec.Name = formatUniqueName(spec.Name, spec.Id)
 	}
-	for index, value := range diskRecords {
-		if c.disks[value.Id] == nil {
-			if value.Id == spec.UefiVariablesDisk.GetId() {
-				value.Name = spec.Name + variablesDiskSuffix
-			} else if _, isTaken := c.disksByName.Get(value.Name); isTaken {
-				value.Name = formatUniqueName(value.Name, value.Id)
-			}
-			c.indexDisk(c.storage.AddDisk(value))
-		}
-		spec.ListStoreDisks()[index].Name, spec.ListStoreDisks()[index].PlugState = c.disks[value.Id].Name, diskPlugged
-	}
+	c.acquireDisks(spec, missing, report.GrantNumber)
 	v := c.addVM(writes.Edit(c.writes, &record.Vm{
 		Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), IsActive: true, Owner: h.getFacts(placeholder).GetHolder(),
 		Labels: settings.Labels, MaxPauseNs: settings.MaxPauseNs, MaxThrottle: settings.MaxThrottle, AutoRestart: settings.AutoRestart,
 	}))
 	c.attachDisks(v)
+	for _, d := range v.disks {
+		copySettingsToVM(c, d)
+	}
 	c.config.Logger.Warn("a host runs a VM that had no record; adopting it", "vm", spec.Name, "host", h.Name, "grant", report.GrantNumber)
 	v.reporters, placeholder.reporters = placeholder.reporters, nil
 	for _, reporter := range v.reporters {
@@ -236,39 +199,4 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 
 func formatUniqueName(name string, id uint64) string {
 	return name[:min(len(name), maxRenamedPrefixLength)] + "-" + text.FormatID(id)
-}
-
-// verifyAssignment returns the records of the assignment's disks. The spec is only the host's
-// word, so each disk needs a signed grant for the reported copy that no record has superseded.
-func (c *Core) verifyAssignment(h *host, report *nodepb.CopyReport, spec *apiv1.VmSpec, diskAssignments []*nodepb.DiskAssignment) (diskRecords []*record.Disk, err error) {
-	if spec.GetId() != report.VmId || len(diskAssignments) != len(spec.ListStoreDisks()) {
-		return nil, fmt.Errorf("the assignment has VM id %s and grants for %d of %d disks", text.FormatID(spec.GetId()), len(diskAssignments), len(spec.ListStoreDisks()))
-	}
-	if err := c.validateSpecLimits(spec); err != nil {
-		return nil, err
-	}
-	for index, diskSpec := range spec.ListStoreDisks() {
-		if err := apicall.ValidateName("disk", diskSpec.Name); err != nil && diskSpec != spec.UefiVariablesDisk {
-			return nil, err
-		}
-		switch known := c.disks[diskSpec.Id]; {
-		case !c.isGrantOfCopy(diskAssignments[index].Grant, diskSpec.Id, h, report):
-			return nil, fmt.Errorf("disk %q has no signed grant %d for this boot of %s", diskSpec.Name, report.GrantNumber, h.Name)
-		case slices.ContainsFunc(diskRecords, func(other *record.Disk) bool { return other.Id == diskSpec.Id }):
-			return nil, fmt.Errorf("the VM names disk %q twice", diskSpec.Name)
-		case c.hasTombstone(diskSpec.Id):
-			return nil, fmt.Errorf("disk %q has been deleted", diskSpec.Name)
-		case known != nil && known.vm != nil:
-			return nil, fmt.Errorf("the record attaches disk %q to VM %q; delete that VM and keep its disks", known.Name, known.vm.Spec.Name)
-		case known != nil && known.LastGrantNumber >= report.GrantNumber:
-			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.LastGrantNumber, report.GrantNumber)
-		}
-		value := &record.Disk{Id: diskSpec.Id, Name: diskSpec.Name, SizeBytes: diskSpec.SizeBytes, CreateUnixNs: c.clock.Now().UnixNano()}
-		value.MaxIops, value.MaxBytesPerSecond = diskSpec.MaxIops, diskSpec.MaxBytesPerSecond
-		if err := c.storage.RestoreSegments(value, diskAssignments[index].Segments); err != nil {
-			return nil, err
-		}
-		diskRecords = append(diskRecords, value)
-	}
-	return diskRecords, c.config.ValidateSpec(spec)
 }

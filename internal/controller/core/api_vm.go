@@ -108,7 +108,7 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 		spec.Id = c.scheduler.NewVMID(&unplaced.schedule, request.Host, diskKey)
 		for _, diskSpec := range spec.Disks {
 			if diskSpec.Id == 0 {
-				diskSpec.Id = c.createDisk(diskSpec.Name, diskSpec.SizeBytes, spec.Id).Id
+				diskSpec.Id = c.createDisk(0, diskSpec.Name, diskSpec.SizeBytes, spec.Id).Id
 			}
 		}
 		v := c.addVM(value)
@@ -218,6 +218,8 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 			return checkStartable(v.Spec)
 		case v.Stop != nil:
 			return apicall.NewStateError("VM %q is stopping", request.Name)
+		case len(v.Spec.Disks) == 0: // Release 0.4.0 could leave such a VM.
+			return apicall.NewStateError("VM %q has no disk; `vm attach %[1]s DISK` gives it one", request.Name)
 		case v.Start != nil || c.getOwnerReport(v).GetState() == copyRunning:
 			v.grants.AllowStart()
 			return nil
@@ -251,7 +253,7 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 			return apicall.NewStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
 		}
 		for _, d := range v.disks {
-			if err := c.Snapshots.CheckDiskDeletion(d.Id, d.Name); err != nil && request.DeleteDisks {
+			if err := c.Snapshots.CheckDiskDeletion(d.Id, d.Name); err != nil && request.DeleteDisks && !d.isDetaching() {
 				return err
 			}
 		}

@@ -36,6 +36,9 @@ func (c *Core) requestStart(v *vm, requestedHost string) {
 }
 
 func (c *Core) queueStart(v *vm, requestedHost string) {
+	if v.Move != nil {
+		v.edit().Move, v.edit().Reason = nil, "a start has replaced the request to migrate"
+	}
 	v.edit().Start = &record.StartRequest{RequestedHost: requestedHost}
 	v.retryTime = time.Time{}
 	c.vmQueue.Push(v)
@@ -74,7 +77,7 @@ func (c *Core) advanceStart(v *vm) {
 		}
 		return
 	}
-	if start.Target == nil && !c.chooseStartTarget(v, permit) {
+	if start.Target == nil && (c.waitForVariablesDisk(v) || !c.chooseStartTarget(v, permit)) {
 		return
 	}
 	target := c.getOrAddHost(start.Target.Host)

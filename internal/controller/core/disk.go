@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -69,12 +71,13 @@ func (c *Core) placeDisk(name string, sizeBytes, dataBytes uint64, key cells.Key
 	return value, nil
 }
 
-// createDisk creates an empty disk that validateNewDisk has accepted, in the cell of the VM with vmID.
-func (c *Core) createDisk(name string, sizeBytes, vmID uint64) *disk {
+// createDisk creates an empty disk that validateNewDisk has accepted, in the cell of the VM with vmID. A diskID of zero selects a random one.
+func (c *Core) createDisk(diskID uint64, name string, sizeBytes, vmID uint64) *disk {
 	value, err := c.placeDisk(name, sizeBytes, 0, cells.GetVMKey(vmID))
 	if err != nil {
 		panic(err) // An empty disk takes no space, so the result of CheckCapacity still holds.
 	}
+	value.Id = cmp.Or(diskID, value.Id)
 	return c.addNewDisk(value)
 }
 
@@ -91,6 +94,15 @@ func (c *Core) removeDisk(d *disk, permit grants.Permit) {
 	c.addTombstone(d.Id)
 	d.ledger.DeleteDisk(permit)
 	c.Snapshots.RemoveDisk(d.Id)
+	c.config.Sink.Notify(Topic{DiskID: d.Id})
+}
+
+// ensureNoImageTransfer returns an error while an import, an export or a store node's task has the disk. It ends one that is overdue.
+func (d *disk) ensureNoImageTransfer() error {
+	if d.ledger.EndOverdueOperatorGrant(); d.OperatorGrantNumber == 0 {
+		return nil
+	}
+	return apicall.NewStateError("disk %q has an import or export that has not completed; repeat the command once that has ended, or 10s after it was killed", d.Name)
 }
 
 func (d *disk) buildView() *apiv1.Disk {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,90 +15,160 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
-// After a restore, a VM can run with other disks than its record has. Its host's signed grants say which.
+// After a restore, a copy can have other hardware than its VM's record, or no record. Its host's signed grants say which disks it has.
 
-func hasSameDisks(first, second *apiv1.VmSpec) bool {
-	return slices.EqualFunc(first.GetDisks(), second.GetDisks(), func(a, b *apiv1.DiskSpec) bool { return a.Id == b.Id })
-}
-
-// verifyOtherDisks returns the records that the disks of assignment lack, if v may have exactly those disks.
-func verifyOtherDisks(c *Core, v *vm, h *host, assignment *nodepb.Assignment) (missing []*record.Disk, err error) {
-	report, spec := h.reports[v.Spec.Id], newSpecWithDisksOf(v, assignment)
-	if len(spec.Disks) == 0 || len(spec.Disks) > min(maxDisksPerVM, len(assignment.Disks)) {
-		return nil, fmt.Errorf("the assignment has %d disks and %d grants", len(spec.Disks), len(assignment.Disks))
+// verifyDisks returns the records that are missing, if the copy of v on h may have the disks of spec. The spec is
+// only the host's word, so each disk needs a signed grant for the reported copy that no record has superseded.
+func (c *Core) verifyDisks(v *vm, h *host, spec *apiv1.VmSpec, assignments []*nodepb.DiskAssignment) (missing []*record.Disk, err error) {
+	report, specs := h.reports[v.Spec.Id], spec.ListStoreDisks()
+	if len(assignments) != len(specs) {
+		return nil, fmt.Errorf("the assignment has grants for %d of %d disks", len(assignments), len(specs))
 	}
-	for index, diskSpec := range spec.Disks {
-		token, known := assignment.Disks[index].Grant, c.disks[diskSpec.Id]
-		grant, _ := vdisk.VerifyToken[vdisk.Grant](c.config.Verifier, token) // isGrantOfCopy repeats it.
+	for index, diskSpec := range specs {
+		known, hasVariables := c.disks[diskSpec.Id], diskSpec == spec.UefiVariablesDisk
+		if err := apicall.ValidateName("disk", diskSpec.Name); err != nil && !hasVariables {
+			return nil, err
+		}
+		// A grant of an earlier release names no VM, so it cannot give a recorded VM a further disk.
+		grant, _ := vdisk.VerifyToken[vdisk.Grant](c.config.Verifier, assignments[index].Grant) // isGrantOfCopy repeats it.
+		lacksScope := grant.Scope.VM == 0 && !v.isUnknown && (known == nil || known.vm != v)
 		switch {
-		case !c.isGrantOfCopy(token, diskSpec.Id, h, report) || grant.Scope.VM != v.Spec.Id || spec.FindDisk(diskSpec.Id) != index || c.hasTombstone(diskSpec.Id):
-			return nil, fmt.Errorf("disk %.100q is repeated or deleted, or has no signed grant %d for this VM and boot", diskSpec.Name, report.GrantNumber)
-		case known != nil && known.vm == v && !known.hasUEFIVariables():
-		case known != nil && known.vm != nil:
-			return nil, fmt.Errorf("the record attaches disk %q to VM %q; delete that VM and keep its disks", known.Name, known.vm.Spec.Name)
-		case known != nil && known.LastGrantNumber >= report.GrantNumber:
-			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.LastGrantNumber, report.GrantNumber)
+		case !c.isGrantOfCopy(assignments[index].Grant, diskSpec.Id, h, report) || lacksScope:
+			return nil, fmt.Errorf("disk %.100q has no signed grant %d for this boot of %s", diskSpec.Name, report.GrantNumber, h.Name)
+		case slices.ContainsFunc(specs[:index], func(other *apiv1.DiskSpec) bool { return other.Id == diskSpec.Id }):
+			return nil, fmt.Errorf("the VM names disk %.100q twice", diskSpec.Name)
+		case c.hasTombstone(diskSpec.Id):
+			return nil, fmt.Errorf("disk %.100q has been deleted", diskSpec.Name)
 		case known == nil:
-			name := diskSpec.Name
-			if err := apicall.ValidateName("disk", name); err != nil {
-				return nil, err
-			}
-			if _, isTaken := c.disksByName.Get(name); isTaken || slices.ContainsFunc(missing, func(other *record.Disk) bool { return other.Name == name }) {
-				name = formatUniqueName(name, diskSpec.Id)
-			}
 			value := &record.Disk{
-				Id: diskSpec.Id, Name: name, SizeBytes: diskSpec.SizeBytes, CreateUnixNs: c.clock.Now().UnixNano(),
+				Id: diskSpec.Id, Name: diskSpec.Name, SizeBytes: diskSpec.SizeBytes, CreateUnixNs: c.clock.Now().UnixNano(),
 				MaxIops: diskSpec.MaxIops, MaxBytesPerSecond: diskSpec.MaxBytesPerSecond,
 			}
-			if err := c.storage.RestoreSegments(value, assignment.Disks[index].Segments); err != nil {
+			if err := c.storage.RestoreSegments(value, assignments[index].Segments); err != nil {
 				return nil, err
 			}
 			missing = append(missing, value)
+		case known.vm == v && hasVariables == (known.Id == v.Spec.UefiVariablesDisk.GetId()):
+		case known.vm != nil && (known.vm == v || !known.canLeaveVM()):
+			return nil, fmt.Errorf("the record attaches disk %q to VM %q; delete that VM and keep its disks", known.Name, known.vm.Spec.Name)
+		case known.ledger.GetRecordedNumber() == report.GrantNumber && c.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber:
+			// The owner has completed an attachment of the previous generation after this one had given it up.
+		case known.ledger.GetRecordedNumber() >= report.GrantNumber:
+			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.ledger.GetRecordedNumber(), report.GrantNumber)
 		}
 	}
-	return missing, c.config.ValidateSpec(spec)
+	return missing, nil
 }
 
-func newSpecWithDisksOf(v *vm, assignment *nodepb.Assignment) *apiv1.VmSpec {
-	spec, shown := proto.CloneOf(v.Spec), proto.CloneOf(assignment.GetSpec())
-	spec.Disks, spec.HasDiskBridge = shown.GetDisks(), shown.GetHasDiskBridge()
-	for _, diskSpec := range spec.Disks {
-		diskSpec.PlugState = diskPlugged
+// canLeaveVM reports whether the attached disk d can get another VM without the deletion of its own.
+func (d *disk) canLeaveVM() bool {
+	return d.vm.Spec.FindDisk(d.Id) > 0 && d.vm.Spec.GetLibvirt() == nil
+}
+
+// acquireDisks follows verifyDisks. It leaves each disk of spec with a record, and without another VM than that of spec.
+func (c *Core) acquireDisks(spec *apiv1.VmSpec, missing []*record.Disk, grantNumber uint32) {
+	for _, value := range missing {
+		if value.Id == spec.UefiVariablesDisk.GetId() {
+			value.Name = spec.Name + variablesDiskSuffix
+		} else if _, isTaken := c.disksByName.Get(value.Name); isTaken {
+			value.Name = formatUniqueName(value.Name, value.Id)
+		}
+		c.indexDisk(c.storage.AddDisk(value))
 	}
-	return spec
+	for _, diskSpec := range spec.ListStoreDisks() {
+		d := c.disks[diskSpec.Id]
+		diskSpec.Name, diskSpec.PlugState = d.Name, diskPlugged
+		if d.vm != nil && d.vm.Spec.Id != spec.Id {
+			c.takeDiskFromVM(d)
+		}
+		if d.vm == nil {
+			d.ledger.RecordUse(grantNumber)
+		}
+	}
 }
 
-// acceptsOtherDisks is verifyGrants for an assignment with other disks than v.
-func acceptsOtherDisks(c *Core, v *vm, h *host, assignment *nodepb.Assignment) bool {
-	_, err := verifyOtherDisks(c, v, h, assignment)
+// takeDiskFromVM repeats a detachment that the records lack.
+func (c *Core) takeDiskFromVM(d *disk) {
+	v := d.vm
+	c.config.Logger.Warn("another VM runs with a disk of a restored VM; detaching it", "disk", d.Name, "vm", v.Spec.Name)
+	index := v.Spec.FindDisk(d.Id)
+	if v.Spec.Disks[index].BridgeSlot == 0 && v.IsActive {
+		// Such a disk leaves only a stopped VM, and no report would show that the recorded copy has it.
+		grantsVM{c, v}.SupersedeCopies(v.Owner.GrantNumber)
+	}
+	dropDisk(c, v, index)
+	c.vmQueue.Push(v)
+}
+
+// hasSameHardware compares what can change in the life of a VM, other than the settings of its disks.
+func hasSameHardware(first, second *apiv1.VmSpec) bool {
+	return first.MemoryBytes == second.MemoryBytes && first.VcpuCount == second.VcpuCount && first.HasDiskBridge == second.HasDiskBridge &&
+		len(first.Disks) == len(second.Disks) && slices.EqualFunc(first.ListStoreDisks(), second.ListStoreDisks(), func(a, b *apiv1.DiskSpec) bool {
+		return a.Id == b.Id && a.QueueCount == b.QueueCount && a.QueueDepth == b.QueueDepth && a.BridgeSlot == b.BridgeSlot
+	})
+}
+
+// verifyHardware returns the spec that v gets if the copy on h becomes its owner, and the result of verifyDisks.
+func (c *Core) verifyHardware(v *vm, h *host, assignment *nodepb.Assignment) (spec *apiv1.VmSpec, missing []*record.Disk, err error) {
+	spec = v.Spec
+	if shown := proto.CloneOf(assignment.GetSpec()); len(shown.GetDisks()) > 0 && !hasSameHardware(spec, shown) {
+		spec = proto.CloneOf(spec)
+		spec.MemoryBytes, spec.VcpuCount, spec.HasDiskBridge = shown.MemoryBytes, shown.VcpuCount, shown.HasDiskBridge
+		spec.Disks, spec.UefiVariablesDisk = shown.Disks, shown.UefiVariablesDisk
+		if err := c.validateSpecLimits(withoutGroup(spec)); err != nil {
+			return nil, nil, err
+		}
+		err = c.config.ValidateSpec(spec)
+	}
+	missing, diskErr := c.verifyDisks(v, h, spec, assignment.GetDisks())
+	return spec, missing, cmp.Or(diskErr, err)
+}
+
+// verifyGrants reports whether reply lets the copy on h become the owner of v. It discards an assignment without any signed grant.
+func (c *Core) verifyGrants(v *vm, h *host, reply *nodepb.CommandReply) (isValid bool) {
+	if reply.GetAssignment() == nil {
+		return false
+	}
+	_, _, err := c.verifyHardware(v, h, reply.Assignment)
 	if err == nil {
 		return true
 	}
-	// The adoption of another VM may release a disk.
+	if !c.protectGrantedDisks(v, h, reply.Assignment) {
+		c.config.Logger.Warn("ignoring a copy whose host has no signed grant", "vm", v.Spec.Name, "host", h.Name, "error", err)
+		// Later reconciliations must not verify and log the same reply again.
+		reply.Assignment = nil
+		return false
+	}
+	// The deletion of another VM may release a disk.
 	c.scheduleReconcile(v, c.clock.Now().Add(adoptionRetryDelay))
-	if reason := text.TruncateReason(fmt.Sprintf("%s reports it with other disks than the record has, and %v", h.Name, err)); reason != v.Reason {
+	if reason := text.TruncateReason(fmt.Sprintf("%s reports it with other hardware than the record has, and %v", h.Name, err)); reason != v.Reason {
 		v.edit().Reason = reason
-		c.config.Logger.Warn("ignoring a copy with other disks", "vm", v.Spec.Name, "host", h.Name, "error", err)
+		c.config.Logger.Warn("a copy cannot be adopted", "vm", v.Spec.Name, "host", h.Name, "error", err)
 	}
 	return false
 }
 
-// adoptDisks gives v the disks of an assignment that verifyGrants has accepted.
-func adoptDisks(c *Core, v *vm, h *host, assignment *nodepb.Assignment) {
-	if hasSameDisks(v.Spec, assignment.GetSpec()) {
+// adoptHardware gives v the hardware of an assignment that verifyGrants has accepted.
+func (c *Core) adoptHardware(v *vm, h *host, assignment *nodepb.Assignment) {
+	spec, missing, err := c.verifyHardware(v, h, assignment)
+	if err != nil || spec == v.Spec {
 		return
 	}
-	missing, err := verifyOtherDisks(c, v, h, assignment)
-	if err != nil {
-		return
+	c.config.Logger.Warn("a VM runs with other hardware than its record had; adopting that", "vm", v.Spec.Name, "host", h.Name)
+	grantNumber := h.reports[v.Spec.Id].GrantNumber
+	if spec.UefiVariablesDisk.GetId() != v.Spec.UefiVariablesDisk.GetId() {
+		c.removeVariablesDisk(v)
+		v.edit().VariablesDiskGrantNumber = grantNumber
 	}
-	for _, value := range missing {
-		c.indexDisk(c.storage.AddDisk(value))
+	c.acquireDisks(spec, missing, grantNumber)
+	// The hosts have counted the old size.
+	for _, bound := range v.boundHosts {
+		c.scheduler.UnbindVM(&v.schedule, bound.schedule)
 	}
-	spec := newSpecWithDisksOf(v, assignment)
-	for _, diskSpec := range spec.Disks {
-		diskSpec.Name = c.disks[diskSpec.Id].Name
+	v.boundHosts = nil
+	c.scheduler.ChangeSpec(&v.schedule, func() { replaceDisks(c, v, spec) })
+	c.updateIndexes(v)
+	for _, d := range v.disks {
+		copySettingsToVM(c, d)
 	}
-	c.config.Logger.Warn("a VM runs with other disks than its record had; adopting them", "vm", v.Spec.Name, "host", h.Name)
-	replaceDisks(c, v, spec)
 }

@@ -36,8 +36,12 @@ func (c *Core) AttachDisk(request *apiv1.AttachDiskRequest) (Query[*apiv1.Vm], e
 			return err
 		case d.vm != nil:
 			return apicall.NewStateError("disk %q is attached to VM %q", d.Name, d.vm.Spec.Name)
-		case d.OperatorGrantNumber != 0 && !d.IsIncomplete:
-			return apicall.NewStateError("disk %q has an import or export that has not completed", d.Name)
+		case v.Spec.GetStandin() != nil && !request.Overwrite:
+			return apicall.NewStateError("VM %q is a stand-in, whose test workload would destroy the data of disk %q; set overwrite to allow that", v.Spec.Name, d.Name)
+		case !d.IsIncomplete:
+			if err := d.ensureNoImageTransfer(); err != nil {
+				return err
+			}
 		}
 		vmPermit, err := authorizeDiskChange(c, v)
 		if err != nil {
@@ -66,10 +70,10 @@ func (c *Core) AttachDisk(request *apiv1.AttachDiskRequest) (Query[*apiv1.Vm], e
 	})
 	return c.newVMQuery(vmID, true, func(v *vm) (bool, error) {
 		index := v.findDiskByName(request.DiskName)
-		if index < 0 {
-			return false, status.Errorf(codes.Aborted, "disk %q is not attached: %s", request.DiskName, cmp.Or(v.Reason, "it was detached meanwhile"))
+		if index < 0 || v.Spec.Disks[index].PlugState == diskDetaching && (!v.IsActive || v.Stop != nil) {
+			return false, status.Errorf(codes.Aborted, "disk %q is not attached: %s", request.DiskName, cmp.Or(v.Reason, "the VM has ended, or the disk was detached meanwhile"))
 		}
-		if v.Spec.Disks[index].PlugState == diskPlugged || !v.IsActive {
+		if v.Spec.Disks[index].PlugState == diskPlugged || !v.mayRun() {
 			return true, nil
 		}
 		return false, checkOwnerReachable(c, v)
@@ -85,8 +89,12 @@ func withoutGroup(spec *apiv1.VmSpec) *apiv1.VmSpec {
 
 func newSpecWithDisk(v *vm, d *disk, request *apiv1.AttachDiskRequest) *apiv1.VmSpec {
 	spec := proto.CloneOf(v.Spec)
-	added := &apiv1.DiskSpec{Name: d.Name, QueueCount: cmp.Or(request.QueueCount, spec.Disks[0].QueueCount), QueueDepth: cmp.Or(request.QueueDepth, spec.Disks[0].QueueDepth)}
-	if d.fillDiskSpec(added); spec.GetQemu() != nil {
+	first := &apiv1.DiskSpec{QueueCount: defaultQueueCount, QueueDepth: defaultQueueDepth}
+	if len(spec.Disks) > 0 { // Release 0.4.0 could leave a VM without a disk.
+		first = spec.Disks[0]
+	}
+	added := &apiv1.DiskSpec{Name: d.Name, QueueCount: cmp.Or(request.QueueCount, first.QueueCount), QueueDepth: cmp.Or(request.QueueDepth, first.QueueDepth)}
+	if d.fillDiskSpec(added); spec.GetQemu() != nil && len(spec.Disks) > 0 {
 		spec.HasDiskBridge, added.BridgeSlot = true, 1
 		for slices.ContainsFunc(spec.Disks, func(other *apiv1.DiskSpec) bool { return other.BridgeSlot == added.BridgeSlot }) {
 			added.BridgeSlot++
@@ -108,8 +116,10 @@ func (c *Core) DetachDisk(request *apiv1.DetachDiskRequest) (Query[*apiv1.Vm], e
 			return status.Errorf(codes.NotFound, "VM %q has no disk %.100q", v.Spec.Name, request.DiskName)
 		case v.IsActive && v.Spec.Disks[index].PlugState == diskDetaching:
 			return nil
-		case len(v.Spec.Disks) == 1:
-			return apicall.NewStateError("disk %q is the last one of VM %q", request.DiskName, v.Spec.Name)
+		case index == 0:
+			// After a restore, only that disk's replicas know every host that may run the VM.
+			return apicall.NewStateError("disk %q is the first one of VM %q, which keeps it for life; to replace it, run `vm stop %[2]s`, then `vm delete %[2]s`, which keeps the disks, "+
+				"and then `vm create %[2]s` with `--attach` for each disk, the new one first", request.DiskName, v.Spec.Name)
 		case v.IsActive && v.Spec.Disks[index].BridgeSlot == 0:
 			return apicall.NewStateError("only a disk that `vm attach` has given to a QEMU VM can leave while that runs; detach disk %q after `vm stop %s`", request.DiskName, v.Spec.Name)
 		}
@@ -128,8 +138,8 @@ func (c *Core) DetachDisk(request *apiv1.DetachDiskRequest) (Query[*apiv1.Vm], e
 		switch {
 		case v.findDiskByName(request.DiskName) < 0:
 			return true, nil
-		case !v.IsActive:
-			return false, status.Errorf(codes.Aborted, "VM %q has ended; disk %q leaves at its next start, or when the command is repeated", v.Spec.Name, request.DiskName)
+		case !v.mayRun() && v.Start == nil && v.Stop == nil:
+			return false, status.Errorf(codes.Aborted, "VM %q is only presumed to have ended; disk %q leaves after its next start, or when the command is repeated after `vm stop %[1]s`", v.Spec.Name, request.DiskName)
 		case c.clock.IsDeadlineReached(deadline):
 			return false, status.Errorf(codes.Aborted, "VM %q has not released disk %q within %s; the disk leaves once it does", v.Spec.Name, request.DiskName, detachTimeout)
 		}
@@ -138,9 +148,9 @@ func (c *Core) DetachDisk(request *apiv1.DetachDiskRequest) (Query[*apiv1.Vm], e
 	}), err
 }
 
-// checkOwnerReachable requires that v is active.
+// checkOwnerReachable accepts a VM without an owner, as in a handoff.
 func checkOwnerReachable(c *Core, v *vm) error {
-	if owner := c.getOwner(v); owner.IsUnreachable() {
+	if owner := c.getOwner(v); owner != nil && owner.IsUnreachable() {
 		return status.Errorf(codes.Aborted, "host %s is disconnected; it continues the change of VM %q once it is back", owner.Name, v.Spec.Name)
 	}
 	return nil
@@ -154,7 +164,7 @@ func authorizeDiskChange(c *Core, v *vm) (permit grants.Permit, err error) {
 		err = apicall.NewStateError("libvirt owns the definition of VM %q", name)
 	case v.attempt != nil || v.Start != nil || v.Stop != nil:
 		err = apicall.NewStateError("VM %q is starting, stopping or migrating; its disks can change afterwards", name)
-	case !v.IsActive && (len(v.boundHosts) > 0 || v.HasUnconfirmedCopy && v.IsLost || v.grants.IsStale()):
+	case !v.IsActive && !c.isKnownStopped(v):
 		err = apicall.NewStateError("VM %q is not known to be stopped; its disks can change after `vm stop %[1]s`", name)
 	case !v.IsActive:
 	case v.Spec.GetQemu() == nil:
@@ -172,6 +182,11 @@ func authorizeDiskChange(c *Core, v *vm) (permit grants.Permit, err error) {
 	return v.grants.Authorize(grants.ForGrant)
 }
 
+// isKnownStopped reports whether no copy of v may run, so that its hardware can change.
+func (c *Core) isKnownStopped(v *vm) bool {
+	return !v.mayUseDisks() && (!v.HasUnconfirmedCopy || !v.IsLost) && c.findClaimant(v) == nil && c.areCopiesRecorded(v)
+}
+
 func (v *vm) findDiskByName(name string) int {
 	return slices.IndexFunc(v.Spec.Disks, func(spec *apiv1.DiskSpec) bool { return spec.Name == name })
 }
@@ -179,6 +194,12 @@ func (v *vm) findDiskByName(name string) int {
 // findChangingDisk returns the index of the one disk with a PlugState, or -1.
 func (v *vm) findChangingDisk() int {
 	return slices.IndexFunc(v.Spec.Disks, func(spec *apiv1.DiskSpec) bool { return spec.PlugState != diskPlugged })
+}
+
+// isDetaching requires that d has a VM.
+func (d *disk) isDetaching() bool {
+	index := d.vm.Spec.FindDisk(d.Id)
+	return index >= 0 && d.vm.Spec.Disks[index].PlugState == diskDetaching
 }
 
 func (v *vm) setPlugState(index int, state apiv1.PlugState) {
@@ -197,6 +218,7 @@ func dropDisk(c *Core, v *vm, index int) {
 func replaceDisks(c *Core, v *vm, spec *apiv1.VmSpec) {
 	for _, d := range v.disks {
 		d.vm = nil
+		c.config.Sink.Notify(Topic{DiskID: d.Id})
 	}
 	v.disks = nil
 	var ledgers []*grants.Ledger
@@ -208,13 +230,22 @@ func replaceDisks(c *Core, v *vm, spec *apiv1.VmSpec) {
 	v.edit().Spec = spec
 }
 
-// prepareDisksForBoot precedes the grant of a cold start. It finishes a change that the last copy has left open.
-func prepareDisksForBoot(c *Core, v *vm) {
-	if index := v.findChangingDisk(); index >= 0 && v.Spec.Disks[index].PlugState == diskDetaching {
-		dropDisk(c, v, index)
-	} else if index >= 0 {
+// finishDiskChange completes a change that the last copy of v has left open. A copy whose end is only presumed
+// may still write to a detaching disk, so that one stays until the next copy has fenced it.
+func finishDiskChange(c *Core, v *vm) {
+	index := v.findChangingDisk()
+	switch {
+	case index < 0 || v.mayRun() || v.Start.GetTarget() != nil:
+	case v.Spec.Disks[index].PlugState == diskAttaching:
 		v.setPlugState(index, diskPlugged)
+	case v.grants.IsStale() || c.findClaimant(v) != nil:
+	case !v.HasUnconfirmedCopy || v.Owner.GetGrantNumber() == v.LastGrantNumber && v.grants.HasOwnerReportedEnd():
+		dropDisk(c, v, index)
 	}
+}
+
+// prepareDisksForBoot precedes the grant of a cold start.
+func prepareDisksForBoot(c *Core, v *vm) {
 	if v.Spec.GetQemu() != nil && !v.Spec.HasDiskBridge && c.Features.IsEnabled(feature.DiskSettings) {
 		spec := proto.CloneOf(v.Spec)
 		spec.HasDiskBridge = true
@@ -225,25 +256,19 @@ func prepareDisksForBoot(c *Core, v *vm) {
 // advanceDiskChange makes the owner's copy and the record of v agree on its disks.
 func advanceDiskChange(c *Core, v *vm, h *host) {
 	report := h.reports[v.Spec.Id]
-	if h != c.getOwner(v) || report.GetState() != copyRunning || v.attempt != nil {
+	if h != c.getOwner(v) || report.GetState() != copyRunning || report.GrantNumber != v.Owner.GrantNumber {
 		return
 	}
-	index, reportedIDs := v.findChangingDisk(), report.BridgeDiskIds
-	expectedIDs := v.Spec.ListBridgeDiskIDs()
-	if index >= 0 {
-		isChanging := func(id uint64) bool { return id == v.Spec.Disks[index].Id }
-		expectedIDs, reportedIDs = slices.DeleteFunc(expectedIDs, isChanging), slices.DeleteFunc(slices.Clone(reportedIDs), isChanging)
-	}
-	switch {
-	case !slices.Equal(expectedIDs, reportedIDs):
-		// Only a restore makes them differ.
+	switch index := v.findChangingDisk(); {
+	case !v.hasReportedDisks(report):
+		// Only a restore makes them differ, and an open attempt is then one that has ended since.
 		if reply := c.ensureDescription(v, h); c.verifyGrants(v, h, reply) {
-			adoptDisks(c, v, h, reply.Assignment)
+			c.adoptHardware(v, h, reply.Assignment)
 		}
-	case index < 0:
+	case index < 0 || v.attempt != nil:
 	case v.Spec.Disks[index].PlugState == diskAttaching:
 		advanceAttachment(c, v, h, index)
-	default:
+	case report.IsHeld || !v.HasUnconfirmedCopy: // An earlier boot may write to the disk until this one holds it.
 		advanceDetachment(c, v, h, index)
 	}
 }
@@ -282,6 +307,7 @@ func advanceDetachment(c *Core, v *vm, h *host, index int) {
 	if err := v.grants.SaveDetachedState(d.ledger, call.Reply.StoreState); err != nil {
 		c.config.Logger.Warn("ignoring a host's store state", "host", h.Name, "error", err)
 	}
+	v.grants.RecordDetachment(d.ledger)
 	dropDisk(c, v, index)
 }
 

@@ -33,6 +33,11 @@ func (c *Core) UpdateDisk(request *apiv1.UpdateDiskRequest) (Query[*apiv1.Disk],
 		if err := cmp.Or(c.Features.CheckEnabled(feature.DiskSettings, "a change of a disk"), d.checkLimits(request), d.checkGrowth(request.SizeBytes)); err != nil {
 			return 0, err
 		}
+		if request.SizeBytes != nil && *request.SizeBytes != d.SizeBytes {
+			if err := d.ensureNoImageTransfer(); err != nil {
+				return 0, err
+			}
+		}
 		if request.MaxIops != nil {
 			writes.Set(c.writes, d.Disk.Disk, &d.MaxIops, *request.MaxIops)
 		}
@@ -45,11 +50,7 @@ func (c *Core) UpdateDisk(request *apiv1.UpdateDiskRequest) (Query[*apiv1.Disk],
 		copySettingsToVM(c, d)
 		return d.Id, nil
 	})
-	topics := []Topic{{DiskID: diskID}}
-	if d := c.disks[diskID]; d != nil && d.vm != nil {
-		topics = append(topics, Topic{VMID: d.vm.Spec.Id})
-	}
-	return Query[*apiv1.Disk]{Topics: topics, Poll: func() (*apiv1.Disk, bool, error) {
+	return Query[*apiv1.Disk]{Topics: []Topic{{DiskID: diskID}}, Poll: func() (*apiv1.Disk, bool, error) {
 		d := c.disks[diskID]
 		if d == nil {
 			return nil, true, status.Errorf(codes.NotFound, "disk %q has been deleted", request.Name)
@@ -81,8 +82,8 @@ func (d *disk) checkGrowth(sizeBytes *uint64) error {
 		return apicall.NewInvalidError("size_bytes is %d, expected a multiple of %d up to %d", *sizeBytes, vdisk.BlockBytes, uint64(maxDiskBytes))
 	case *sizeBytes < max(d.SizeBytes, d.RequestedBytes):
 		return apicall.NewStateError("disk %q has or is growing to %d bytes, and cannot shrink to %d", d.Name, max(d.SizeBytes, d.RequestedBytes), *sizeBytes)
-	case d.IsIncomplete || d.OperatorGrantNumber != 0:
-		return apicall.NewStateError("disk %q has an import or export that has not completed", d.Name)
+	case d.IsIncomplete:
+		return apicall.NewStateError("disk %q has an import or clone that has not completed", d.Name)
 	case d.vm != nil && d.vm.Spec.GetLibvirt() != nil && d.vm.mayUseDisks():
 		return apicall.NewStateError("libvirt runs VM %q; disk %q can grow once it has stopped", d.vm.Spec.Name, d.Name)
 	case d.DescribeWait() != "":
@@ -179,9 +180,14 @@ func (v *vm) getDiskRevision() (revision uint64) {
 	return revision
 }
 
+// needsDiskSettings also covers the settings of a copy that restored records lack.
+func (c *Core) needsDiskSettings(v *vm) bool {
+	return v.Spec.HasDiskSettings() || c.getOwnerReport(v).GetHasDiskSettings()
+}
+
 // ensureDiskSettingsSent waits for an open attempt, whose destination may have a smaller disk than the guest would then see.
 func ensureDiskSettingsSent(c *Core, v *vm, h *host) {
-	if v.getDiskRevision() == 0 || v.attempt != nil || h != c.getOwner(v) || v.calls.HasUnanswered(calls.AddDisk) {
+	if !c.needsDiskSettings(v) || v.attempt != nil || h != c.getOwner(v) || v.calls.HasUnanswered(calls.AddDisk) || v.hasUnrecordedCopy(h) {
 		return
 	}
 	v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.ConfigureDisks, Number: v.getDiskRevision()}).SendUntilSuccess(func() *nodepb.HostCommand {
@@ -189,6 +195,8 @@ func ensureDiskSettingsSent(c *Core, v *vm, h *host) {
 		for index, spec := range v.Spec.Disks {
 			if spec.Revision != 0 {
 				command.Disks = append(command.Disks, &nodepb.DiskSettings{Spec: spec, Segments: c.storage.SignConfigurations(v.disks[index].Disk, 2)})
+			} else if spec.PlugState == diskPlugged {
+				command.Disks = append(command.Disks, &nodepb.DiskSettings{Spec: spec})
 			}
 		}
 		return &nodepb.HostCommand{Body: &nodepb.HostCommand_ConfigureDisks{ConfigureDisks: command}}

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestDiskSettingsReachTheGuestAlsoDuringAMigration(t *testing.T) {
@@ -44,13 +42,6 @@ func TestRunningVMHasTheRecordedLimitAfterARestore(t *testing.T) {
 	require.Equal(t, maxIOPS, getAppliedIOPS())
 	c.RestoreEtcd(backup)
 	c.Sleep(time.Minute)
-	recordedIOPS := c.GetVM("vm").Spec.Disks[0].MaxIops
-	var violation error
-	if appliedIOPS := getAppliedIOPS(); appliedIOPS != recordedIOPS {
-		violation = fmt.Errorf("the host applies max_iops %d, expected the recorded %d", appliedIOPS, recordedIOPS)
-	}
-	c.StartMigration("vm", "host-1")
-	c.WaitUntil("the VM is on host-1", func() bool { return c.GetVM("vm").Host == "host-1" })
-	require.Equal(t, recordedIOPS, getAppliedIOPS())
-	knownissue.ExpectFailure(t, "limit-outlasts-restore", violation)
+	require.Zero(t, c.GetVM("vm").Spec.Disks[0].MaxIops)
+	require.Zero(t, getAppliedIOPS())
 }

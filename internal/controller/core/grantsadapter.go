@@ -1,6 +1,9 @@
 package core
 
 import (
+	"cmp"
+	"slices"
+
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/writes"
@@ -43,8 +46,8 @@ func (e grantsEnvironment) GetHolder(hostName string) (holder grants.Holder) {
 		return holder
 	}
 	holder.HasAnswered, holder.Reports = h.IsConnected() || h.IsConfirmedDown, h.reports
-	for vmID, report := range h.reports {
-		if placeholder := e.c.unknownVMs[vmID]; placeholder != nil && !placeholder.hasShownGrant && hasCopy(report) {
+	for vmID := range h.reports {
+		if v := cmp.Or(e.c.vms[vmID], e.c.unknownVMs[vmID]); v != nil && v.hasUnrecordedCopy(h) && e.c.listShownDisks(v, h) == nil {
 			holder.HasUnidentifiedVM = true
 		}
 	}
@@ -53,11 +56,13 @@ func (e grantsEnvironment) GetHolder(hostName string) (holder grants.Holder) {
 
 func (e grantsEnvironment) FindUnrecordedVM(diskID uint64, minNumber uint32) (hostName, description string) {
 	for _, vmID := range e.c.unknownVMsByDisk[diskID] {
-		if placeholder := e.c.unknownVMs[vmID]; placeholder != nil {
-			for _, h := range placeholder.reporters {
-				if report := h.reports[vmID]; hasCopy(report) && report.GrantNumber >= minNumber {
-					return h.Name, e.c.describeVM(vmID)
-				}
+		v := cmp.Or(e.c.vms[vmID], e.c.unknownVMs[vmID])
+		if v == nil || v.Spec.FindDisk(diskID) >= 0 {
+			continue
+		}
+		for _, h := range v.reporters {
+			if h.reports[vmID].GrantNumber >= minNumber && slices.Contains(e.c.listShownDisks(v, h), diskID) {
+				return h.Name, e.c.describeVM(vmID)
 			}
 		}
 	}
@@ -83,6 +88,10 @@ type grantsVM struct {
 func (g grantsVM) MayUseDisks() bool    { return g.v.mayUseDisks() || g.c.findClaimant(g.v) != nil }
 func (g grantsVM) HasOpenAttempt() bool { return g.v.attempt != nil }
 func (g grantsVM) QueueReconcile()      { g.c.vmQueue.Push(g.v) }
+
+func (g grantsVM) HasConfirmedDisks() bool {
+	return g.c.areCopiesRecorded(g.v) && (!g.v.mayRun() || g.c.getOwnerReport(g.v).GetState() == copyRunning)
+}
 
 func (g grantsVM) SupersedeCopies(number uint32) {
 	writes.Set(g.c.writes, g.v.Vm, &g.v.StoppedGrantNumber, max(g.v.StoppedGrantNumber, number))

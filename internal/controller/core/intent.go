@@ -7,6 +7,7 @@ import (
 
 // updateIntent applies the actions of lifecycle.Plan that change the requests of v, and returns the action after those.
 func (c *Core) updateIntent(v *vm, isOwnerUndecided bool) lifecycle.Action {
+	finishDiskChange(c, v)
 	facts := lifecycle.Facts{Owner: v.getOwnerState(c.getOwnerReport(v), isOwnerUndecided), HasOpenAttempt: v.attempt != nil, MayLackStop: v.grants.IsStale() || v.grants.NeedsManualStart()}
 	for {
 		switch action := lifecycle.Plan(lifecycle.GetIntent(v.Vm), facts); action {

@@ -57,8 +57,7 @@ func (c *Core) reconcileOwnership(v *vm) {
 	for index, h := range hosts {
 		if decision.Copies[index].Claim == ownership.AcceptedClaim {
 			if facts[index].HasSignedGrants {
-				adoptDisks(c, v, h, c.ensureDescription(v, h).Assignment)
-				c.adoptVariablesDisk(v, h, c.ensureDescription(v, h).Assignment)
+				c.adoptHardware(v, h, c.ensureDescription(v, h).Assignment)
 			}
 			c.setOwner(v, h, facts[index].Report)
 		}
@@ -69,6 +68,10 @@ func (c *Core) reconcileOwnership(v *vm) {
 }
 
 func (c *Core) applyCopyAction(v *vm, h *host, action ownership.Action) {
+	if action != ownership.Stop && v.Stop.GetForce() && c.listShownDisks(v, h) != nil {
+		// A stop of the owner has the recorded grant, which a copy that cannot be adopted would refuse.
+		v.calls.EnsureStop(&h.link, h.reports[v.Spec.Id].GrantNumber, v.Stop)
+	}
 	switch report := h.reports[v.Spec.Id]; action {
 	case ownership.Keep:
 		c.ensureSegmentUpdatesSent(v, h)

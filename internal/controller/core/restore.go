@@ -22,13 +22,15 @@ const outdatedRecordReason = "the controllers' records were outdated, and the VM
 type restoreState struct {
 	// unknownVMsByDisk has the ids of the VMs that have shown a grant of a disk, and could not be adopted then.
 	unknownVMsByDisk map[uint64][]uint64
+	// shownCopies has the latest of each VM and host. listShownDisks ignores those that have ended.
+	shownCopies map[copyKey]shownCopy
 	// termError is set once a node has followed a later leader.
 	termError error
 }
 
 // updateStaleness trusts the record again once its owner runs the VM, or no host can.
 func (c *Core) updateStaleness(v *vm) {
-	if c.getOwnerReport(v).GetState() == copyRunning {
+	if c.getOwnerReport(v).GetState() == copyRunning && !v.hasUnrecordedCopy(c.getOwner(v)) {
 		v.grants.ConfirmRunning(len(c.vms))
 	}
 	c.waitForGrants(v, v.grants.UpdateStaleness())

@@ -167,14 +167,14 @@ func TestExportOfOneDiskHidesNoUserOfAnother(t *testing.T) {
 		c.StopAndWait("old")
 		backup := takeBackup()
 		c.DeleteKeepingDisks("old")
-		successor := coretest.MustCall(c, (*core.Core).CreateVM, newRequestWithDisk("new", "host-1", "old-1"))
+		successor := coretest.MustCall(c, (*core.Core).CreateVM, newRequestWithDisk("new", "host-1", "old-0"))
 		c.RestoreEtcd(backup)
 		for range 3 {
-			c.GrantDisk("old-0")
+			c.GrantDisk("old-1")
 		}
 		c.SetReachable(c.Hosts[1], false)
 		c.RestartController(0)
-		coretest.RequireRefusal(c, coretest.RequestDiskGrant, &apiv1.GrantDiskRequest{Name: "old-1"}, codes.FailedPrecondition, "host-1 has a grant of the disk")
+		coretest.RequireRefusal(c, coretest.RequestDiskGrant, &apiv1.GrantDiskRequest{Name: "old-0"}, codes.FailedPrecondition, "host-1 has a grant of the disk")
 		c.SetReachable(c.Hosts[1], true)
 		c.Sleep(time.Second)
 		coretest.RequireRefusal(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old", DeleteDisks: true}, codes.FailedPrecondition, "a VM that has no record")

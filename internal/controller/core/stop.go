@@ -159,6 +159,9 @@ func (c *Core) advanceStop(v *vm) {
 	}
 	v.edit().Stop, v.edit().IsLost, v.edit().Reason = nil, false, ""
 	if request.DeleteVm {
+		if index := v.findChangingDisk(); index >= 0 && v.disks[index].isDetaching() {
+			dropDisk(c, v, index) // The operator has asked to keep its data.
+		}
 		c.removeVM(v, request.DeleteDisks, permit)
 	} else if request.Restart {
 		v.edit().IsLost = true // If the start fails, nobody has asked for the VM to be stopped.

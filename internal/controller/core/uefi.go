@@ -2,12 +2,17 @@ package core
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/lifecycle"
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
@@ -42,35 +47,74 @@ func (c *Core) ensureVariablesDisk(v *vm) {
 	if !c.lacksVariablesDisk(v.Spec) {
 		return
 	}
+	diskID := getVariablesDiskID(v.Spec.Id)
+	if exists, absentNames := c.findLostVariablesDisk(v); exists || absentNames != nil {
+		return // This is a migration, whose source has the variables. The next cold start adopts the disk.
+	} else if c.disks[diskID] != nil || c.hasTombstone(diskID) {
+		diskID = 0
+	}
 	if err := c.checkDiskCapacity(); err != nil {
 		c.config.Logger.Warn("a VM's UEFI variables stay in its record until its next start or migration", "vm", v.Spec.Name, "error", err)
 		return
 	}
-	writes.Edit(c.writes, v.Vm).VariablesDiskGrantNumber = v.LastGrantNumber + 1
-	created := c.createDisk(v.Spec.Name+variablesDiskSuffix, apiv1.UEFIVariablesDiskBytes, v.Spec.Id)
+	created := c.createDisk(diskID, v.Spec.Name+variablesDiskSuffix, apiv1.UEFIVariablesDiskBytes, v.Spec.Id)
 	created.SkipUnusedGrants(0, v.LastGrantNumber)
-	c.replaceVariablesDisk(v, created)
+	c.attachVariablesDisk(v, created)
 }
 
-// adoptVariablesDisk gives v the disk, if any, of an owner that its record lacked. The record may predate that disk.
-func (c *Core) adoptVariablesDisk(v *vm, h *host, assignment *nodepb.Assignment) {
-	spec := assignment.GetSpec().GetUefiVariablesDisk()
-	if spec.GetId() == v.Spec.UefiVariablesDisk.GetId() {
-		return
+// attachVariablesDisk gives d to the next copy of v.
+func (c *Core) attachVariablesDisk(v *vm, d *disk) {
+	v.edit().VariablesDiskGrantNumber = v.LastGrantNumber + 1
+	c.replaceVariablesDisk(v, d)
+}
+
+// getVariablesDiskID lets records from before the creation of that disk find it.
+func getVariablesDiskID(vmID uint64) uint64 {
+	digest := sha256.Sum256(binary.LittleEndian.AppendUint64([]byte(variablesDiskSuffix), vmID))
+	return max(binary.LittleEndian.Uint64(digest[:]), 1)
+}
+
+// findLostVariablesDisk is segments.Manager.FindOrphanDisk for the disk that v may have got under records that are lost.
+// It also finds one that an operator has adopted.
+func (c *Core) findLostVariablesDisk(v *vm) (exists bool, absentNames []string) {
+	diskID := getVariablesDiskID(v.Spec.Id)
+	// Every restore sets MayLackRecoveries, and nothing clears it.
+	if !c.lacksVariablesDisk(v.Spec) || len(v.disks) == 0 || !v.disks[0].MayLackRecoveries || c.hasTombstone(diskID) {
+		return false, nil
 	}
-	if spec == nil {
-		c.removeVariablesDisk(v)
-		return
+	if known := c.disks[diskID]; known != nil {
+		return known.vm == nil, nil
 	}
-	value := &record.Disk{Id: spec.Id, Name: v.Spec.Name + variablesDiskSuffix, SizeBytes: spec.SizeBytes, CreateUnixNs: c.clock.Now().UnixNano()}
-	index := slices.IndexFunc(assignment.Disks, func(d *nodepb.DiskAssignment) bool { return c.isGrantOfCopy(d.Grant, spec.Id, h, h.reports[v.Spec.Id]) })
-	if index < 0 || c.disks[spec.Id] != nil || c.hasTombstone(spec.Id) || c.storage.RestoreSegments(value, assignment.Disks[index].Segments) != nil {
-		c.config.Logger.Warn("ignoring an invalid disk of UEFI variables in a host's assignment", "vm", v.Spec.Name, "host", h.Name)
-		return
+	return c.storage.FindOrphanDisk(diskID)
+}
+
+// waitForVariablesDisk precedes the grant of a cold start, and reports whether that must wait.
+// It adopts a disk of UEFI variables that the records lack, since the variables in the VM's record are older.
+func (c *Core) waitForVariablesDisk(v *vm) bool {
+	diskID := getVariablesDiskID(v.Spec.Id)
+	switch exists, absentNames := c.findLostVariablesDisk(v); {
+	case absentNames != nil:
+		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, fmt.Sprintf(
+			"the records were restored, and store nodes %s might have the VM's UEFI variables; start one, or run `store confirm-down %s`", strings.Join(absentNames, " and "), absentNames[0]))
+	case !exists:
+		return false
+	case c.disks[diskID] != nil:
+		c.attachVariablesDisk(v, c.disks[diskID])
+	case !v.isSurveyingVariables:
+		v.isSurveyingVariables = true
+		c.storage.StartSurvey(diskID, func(survey *segments.Survey, err error) {
+			value := &record.Disk{Id: diskID, Name: v.Spec.Name + variablesDiskSuffix, CreateUnixNs: c.clock.Now().UnixNano()}
+			if v.isSurveyingVariables = false; err == nil && !v.isDeleted && c.lacksVariablesDisk(v.Spec) && c.disks[diskID] == nil && survey.RestoreSegments(value) == nil {
+				record.MarkRestored(value) // Only its replicas know its grants.
+				c.attachVariablesDisk(v, c.indexDisk(c.storage.AddDisk(value)))
+			}
+		})
+		fallthrough
+	default:
+		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, "waiting for the store nodes to describe the disk of its UEFI variables")
 	}
-	c.removeVariablesDisk(v)
-	writes.Edit(c.writes, v.Vm).VariablesDiskGrantNumber = h.reports[v.Spec.Id].GrantNumber
-	c.replaceVariablesDisk(v, c.indexDisk(c.storage.AddDisk(value)))
+	c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
+	return true
 }
 
 func (c *Core) removeVariablesDisk(v *vm) {

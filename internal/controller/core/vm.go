@@ -50,8 +50,8 @@ type vm struct {
 	stopsHeldCopies bool
 	// isUnknown marks a placeholder in Core.unknownVMs.
 	isUnknown bool
-	// hasShownGrant is set once a placeholder is in Core.unknownVMsByDisk.
-	hasShownGrant bool
+	// isSurveyingVariables is set while a survey looks for its disk of UEFI variables.
+	isSurveyingVariables bool
 	// claims and surveyedSessions are about the hosts that report it and are not bound to it.
 	claims           map[*host]claim
 	surveyedSessions map[*host]Session
@@ -122,7 +122,7 @@ func (c *Core) registerVM(v *vm) {
 	v.grants = c.grants.NewSet(value, grantsVM{c, v})
 	c.scheduler.JoinGroup(&v.schedule)
 	c.updateIndexes(v)
-	if v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
+	if v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.findChangingDisk() >= 0 || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
 		c.vmQueue.Push(v)
 	}
 }
@@ -169,7 +169,7 @@ func (c *Core) reconcileVM(v *vm) {
 	c.updateStaleness(v)
 	isOwnerUndecided := !v.IsActive && c.waitForDescription(v)
 	if v.attempt != nil && !isOwnerUndecided {
-		if c.advanceAttempt(v); v.attempt == nil && (v.getDiskRevision() != 0 || v.findChangingDisk() >= 0) {
+		if c.advanceAttempt(v); v.attempt == nil && (c.needsDiskSettings(v) || v.findChangingDisk() >= 0) {
 			c.vmQueue.Push(v) // The changes of its disks have waited for the attempt.
 		}
 	}
@@ -197,6 +197,9 @@ func (c *Core) reconcileVM(v *vm) {
 	c.updateIndexes(v)
 	c.scheduler.OnVMReconciled(&v.schedule)
 	c.config.Sink.Notify(Topic{VMID: v.Spec.Id})
+	for _, d := range v.disks {
+		c.config.Sink.Notify(Topic{DiskID: d.Id})
+	}
 }
 
 // removeVM needs permit only for deleteDisks.

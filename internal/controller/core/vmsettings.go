@@ -85,7 +85,7 @@ func (c *Core) checkSpecChange(v *vm, spec *apiv1.VmSpec) error {
 		return apicall.NewInvalidError("vcpu_count is 0, expected at least 1")
 	case v.attempt != nil || v.Start != nil || v.Move != nil || v.schedule.HasReservation():
 		return apicall.NewStateError("VM %q is starting or about to move; its pool, group and size can change afterwards", spec.Name)
-	case (spec.MemoryBytes != v.Spec.MemoryBytes || spec.VcpuCount != v.Spec.VcpuCount) && (v.IsActive || len(v.boundHosts) > 0 || v.HasUnconfirmedCopy && v.IsLost || v.grants.IsStale()):
+	case (spec.MemoryBytes != v.Spec.MemoryBytes || spec.VcpuCount != v.Spec.VcpuCount) && !c.isKnownStopped(v):
 		return apicall.NewStateError("VM %q is not known to be stopped; its memory and vCPUs can change after `vm stop %[1]s`", spec.Name)
 	case spec.Pool != v.Spec.Pool && !slices.ContainsFunc(c.hostsByName.Values(), isInPool):
 		return status.Errorf(codes.NotFound, "no host is in pool %.100q", spec.Pool)

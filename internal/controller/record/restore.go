@@ -52,5 +52,9 @@ func markVMRestored(value *Vm) {
 	// The target of a dropped start may have a copy, which must not be adopted after the VM's deletion.
 	value.HasUnconfirmedCopy = value.HasUnconfirmedCopy || value.Start != nil
 	value.Start, value.Stop, value.Move, value.RebootDeadlineUnixNs = nil, nil, nil, 0
+	// The disk stays, since a guest may have it. The owner's report then decides.
+	for _, disk := range value.Spec.GetDisks() {
+		disk.PlugState = apiv1.PlugState_PLUG_STATE_UNSPECIFIED
+	}
 	value.StoppedGrantNumber, value.StopScope, value.FailedGrants = 0, nil, nil
 }

@@ -918,8 +918,10 @@ type CopyReport struct {
 	QemuMachine []byte `protobuf:"bytes,110,opt,name=qemu_machine,json=qemuMachine,proto3" json:"qemu_machine,omitempty"`
 	// The disks of a running copy that have a bridge_slot, in order.
 	BridgeDiskIds []uint64 `protobuf:"fixed64,175,rep,packed,name=bridge_disk_ids,json=bridgeDiskIds,proto3" json:"bridge_disk_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A disk of the running copy has a limit, or has had a change of its settings. Restored records may lack that.
+	HasDiskSettings bool `protobuf:"varint,176,opt,name=has_disk_settings,json=hasDiskSettings,proto3" json:"has_disk_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -1153,6 +1155,13 @@ func (x *CopyReport) GetBridgeDiskIds() []uint64 {
 		return x.BridgeDiskIds
 	}
 	return nil
+}
+
+func (x *CopyReport) GetHasDiskSettings() bool {
+	if x != nil {
+		return x.HasDiskSettings
+	}
+	return false
 }
 
 type HostCommand struct {
@@ -3547,7 +3556,7 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x0f\n" +
-	"\rHostHeartbeat\"\x8e\n" +
+	"\rHostHeartbeat\"\xbb\n" +
 	"\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
@@ -3584,7 +3593,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
 	"diskImpact\x12!\n" +
 	"\fqemu_machine\x18n \x01(\fR\vqemuMachine\x12'\n" +
-	"\x0fbridge_disk_ids\x18\xaf\x01 \x03(\x06R\rbridgeDiskIds\"\xf5\v\n" +
+	"\x0fbridge_disk_ids\x18\xaf\x01 \x03(\x06R\rbridgeDiskIds\x12+\n" +
+	"\x11has_disk_settings\x18\xb0\x01 \x01(\bR\x0fhasDiskSettings\"\xf5\v\n" +
 	"\vHostCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12/\n" +

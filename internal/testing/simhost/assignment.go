@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
 )
 
 // GetAssignment returns the assignment of the host's copy of a VM, or nil.
@@ -29,27 +31,56 @@ func (h *Host) executeCopyCommand(command *nodepb.HostCommand, reply handoff.Rep
 		h.editAssignment(body.ConfigureDisks.VmId, reply, func(edited *nodepb.Assignment) {
 			for _, disk := range body.ConfigureDisks.Disks {
 				index := edited.Spec.FindDisk(disk.Spec.Id)
-				edited.Spec.Disks[index], edited.Disks[index].Segments = disk.Spec, slices.Concat(disk.Segments, edited.Disks[index].Segments[len(disk.Segments):])
+				if index < 0 {
+					continue
+				}
+				spec := edited.Spec.Disks[index]
+				spec.GrowTo(disk.Spec.SizeBytes)
+				spec.MaxIops, spec.MaxBytesPerSecond, spec.Revision = disk.Spec.MaxIops, disk.Spec.MaxBytesPerSecond, disk.Spec.Revision
+				edited.Disks[index].Segments = slices.Concat(disk.Segments, edited.Disks[index].Segments[len(disk.Segments):])
 			}
 		})
 	case *nodepb.HostCommand_AddDisk:
-		if h.DiskChangeError != nil {
-			reply(handoff.NewReply(h.DiskChangeError))
+		h.addDisk(body.AddDisk, reply)
+	case *nodepb.HostCommand_RemoveDisk:
+		if h.getVM(body.RemoveDisk.VmId).ignoresUnplug {
+			reply(handoff.NewReply(errors.New("the guest has not released the disk")))
 			return
 		}
-		h.editAssignment(body.AddDisk.VmId, reply, func(edited *nodepb.Assignment) {
-			if edited.Spec.FindDisk(body.AddDisk.Spec.Id) < 0 {
-				edited.Disks = slices.Insert(edited.Disks, len(edited.Spec.Disks), body.AddDisk.Assignment)
-				edited.Spec.Disks = append(edited.Spec.Disks, body.AddDisk.Spec)
-			}
-		})
-	case *nodepb.HostCommand_RemoveDisk:
 		h.editAssignment(body.RemoveDisk.VmId, reply, func(edited *nodepb.Assignment) {
 			if index := edited.Spec.FindDisk(body.RemoveDisk.DiskId); index >= 0 {
 				edited.Spec.Disks, edited.Disks = slices.Delete(edited.Spec.Disks, index, index+1), slices.Delete(edited.Disks, index, index+1)
+				current := h.getVM(body.RemoveDisk.VmId).copy
+				current.grants = slices.Delete(current.grants, index, index+1)
 			}
 		})
 	}
+}
+
+// SetUnplugIgnored decides whether the guest of a VM keeps each disk that it is asked to release, while it is on this host.
+func (h *Host) SetUnplugIgnored(vmID uint64, isIgnored bool) { h.getVM(vmID).ignoresUnplug = isIgnored }
+
+// addDisk registers the disk's grant and fences the disk, without a delay.
+func (h *Host) addDisk(command *nodepb.AddDisk, reply handoff.Reply) {
+	current, exists := h.getVM(command.VmId).machine.GetCopy().(*simulatedCopy)
+	grant, err := vdisk.VerifyToken[vdisk.Grant](h.world.config.Verifier, command.Assignment.Grant)
+	switch err = cmp.Or(err, h.DiskChangeError); {
+	case err != nil:
+	case !exists || !current.isRunning || current.assignment.GrantNumber != command.GrantNumber:
+		err = errors.New("the VM is moving or stopping, or has another grant")
+	case !h.world.TryFenceDisk(grant, 1):
+		err = errors.New("the replicas know a later grant")
+	}
+	if err != nil {
+		reply(handoff.NewReply(err))
+		return
+	}
+	h.editAssignment(command.VmId, reply, func(edited *nodepb.Assignment) {
+		if index := len(edited.Spec.Disks); edited.Spec.FindDisk(command.Spec.Id) < 0 {
+			edited.Spec.Disks, edited.Disks = append(edited.Spec.Disks, command.Spec), slices.Insert(edited.Disks, index, command.Assignment)
+			current.grants = slices.Insert(current.grants, index, grant)
+		}
+	})
 }
 
 // editAssignment replaces the assignment of the VM's copy with one that edit has changed.

@@ -47,7 +47,7 @@ func (h *Host) launchMachine(spec *apiv1.VmSpec, isIncoming bool) error {
 
 func (h *Host) addMachineToReport(report *nodepb.CopyReport) {
 	if v, _ := h.vms.Get(report.VmId); v != nil && v.copy != nil && report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED {
-		report.BridgeDiskIds = v.copy.assignment.Spec.ListBridgeDiskIDs()
+		report.BridgeDiskIds, report.HasDiskSettings = v.copy.assignment.Spec.ListBridgeDiskIDs(), v.copy.assignment.Spec.HasDiskSettings()
 	}
 	if machine := h.world.machines[report.VmId]; machine != nil && report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED {
 		report.QemuMachine, _ = proto.Marshal(machine) // Its strings are valid UTF-8.

@@ -31,6 +31,7 @@ type hostVM struct {
 	copy  *simulatedCopy
 
 	lostMessageCount int
+	ignoresUnplug    bool
 }
 
 func (v *hostVM) restore() {
@@ -130,6 +131,9 @@ func (v *hostVM) CreateCopy(assignment *nodepb.Assignment, prepare *handoff.Mess
 	h := v.host
 	created := &simulatedCopy{vm: v, assignment: assignment}
 	v.copy = created
+	if prepare == nil && h.world.OnGuestBooted != nil {
+		h.world.OnGuestBooted(v.id)
+	}
 	var err error
 	for _, disk := range assignment.Disks {
 		grant, verifyErr := vdisk.VerifyToken[vdisk.Grant](h.world.config.Verifier, disk.Grant)
@@ -193,10 +197,8 @@ func (c *simulatedCopy) RegisterGrant(done func(knownHosts []string, err error))
 		var knownHosts []string
 		for index, grant := range c.grants {
 			disk := world.getDisk(uint64(grant.Disk))
-			if count := len(disk.grants); count == 0 || disk.grants[count-1].Number < grant.Number {
-				disk.grants = append(disk.grants, grant)
-			} else if highest := disk.grants[count-1]; highest != grant {
-				done(nil, &handoff.StaleGrantError{HighestGrantNumber: highest.Number})
+			if !disk.register(grant) {
+				done(nil, &handoff.StaleGrantError{HighestGrantNumber: disk.getHighestGrantNumber()})
 				return
 			}
 			knownHosts = append(knownHosts, handoff.ListPossibleHolders(c.assignment.Disks[index], disk.grants)...)
@@ -256,6 +258,9 @@ func (c *simulatedCopy) Shutdown(time.Duration, func(error)) {
 }
 
 func (c *simulatedCopy) Destroy(done func([][]byte)) {
+	if onKill := c.vm.host.world.OnGuestKilled; onKill != nil && c.isRunning {
+		onKill(c.vm.host, c.assignment)
+	}
 	c.end()
 	c.vm.Schedule(0, func() { done(nil) })
 }
@@ -263,6 +268,12 @@ func (c *simulatedCopy) Destroy(done func([][]byte)) {
 func (c *simulatedCopy) StartTransfer(command *nodepb.StartAttempt) handoff.Transfer {
 	v, world := c.vm, c.vm.host.world
 	t := &simulatedTransfer{copy: c, attemptID: command.Assignment.AttemptId, peer: &handoff.Peer{Name: command.Destination}}
+	if !slices.Equal(c.assignment.Spec.ListBridgeDiskIDs(), command.Assignment.Spec.ListBridgeDiskIDs()) {
+		v.Schedule(0, func() {
+			v.machine.FailTransfer(t.attemptID, errors.New("the attempt names other disks than the VM has"))
+		})
+		return t
+	}
 	v.Send(t.peer, &handoff.Message{Kind: handoff.Kind_KIND_PREPARE, VmId: v.id, AttemptId: t.attemptID, Assignment: command.Assignment})
 	v.watchStream(world.hosts[command.Destination], func() bool { return !t.isStopped }, func() { v.machine.FailTransfer(t.attemptID, errStreamBroken) })
 	var transferTime time.Duration

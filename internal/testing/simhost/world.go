@@ -16,6 +16,7 @@ import (
 	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -47,6 +48,10 @@ type World struct {
 	Random *rand.Rand
 	// Violations lists the rules that the controller was seen to break.
 	Violations []string
+	// OnGuestBooted, if set, is called when a host gets a copy for a cold start.
+	OnGuestBooted func(vmID uint64)
+	// OnGuestKilled, if set, is called when a host destroys a copy whose guest runs.
+	OnGuestKilled func(*Host, *nodepb.Assignment)
 
 	config     Config
 	now        time.Time

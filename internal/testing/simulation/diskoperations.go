@@ -175,9 +175,7 @@ func (d *diskOperator) checkSettings() {
 			return false
 		}
 		recorded, applied := d.getDisk(), d.oracle.runningGuests[0].backend.files.assignment.Spec.Disks[0]
-		// A restored record that has never had a setting is not sent to the host.
-		hasLimit := applied.MaxIops == recorded.MaxIops || d.restoreCount > 0 && d.getVM().Spec.Disks[0].Revision == 0
-		return recorded.SizeBytes >= d.getUsableBytes() && applied.SizeBytes == recorded.SizeBytes && hasLimit
+		return recorded.SizeBytes >= d.getUsableBytes() && applied.SizeBytes == recorded.SizeBytes && applied.MaxIops == recorded.MaxIops
 	})
 }
 

@@ -223,6 +223,9 @@ func (a *agent) connect() {
 	if a.machine != nil {
 		a.machine.AddToHello(hello)
 	}
+	for _, report := range hello.Copies {
+		a.addDiskSettings(report)
+	}
 	s.sendHello(&witness.Report{Position: a.position.GetPosition(), HasData: len(hello.Copies) > 0}, func(leader *core.Core) { leader.ConnectHost(s.name, controllerName, s.id, hello) })
 }
 
@@ -325,7 +328,17 @@ func (a *agent) ReportCopy(report *nodepb.CopyReport) {
 	if len(report.StoreStates) > 0 && !report.HasEndedHere {
 		a.world.incrementCount("report.discarded-store-states")
 	}
+	a.addDiskSettings(report)
 	a.sendToController(a.session, &nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: report}})
+}
+
+func (a *agent) addDiskSettings(report *nodepb.CopyReport) {
+	if a.machine == nil { // It reports while it is restored.
+		return
+	}
+	if current, exists := a.machine.GetCopy().(*lifecycle.Instance); exists {
+		report.HasDiskSettings = current.HasDiskSettings()
+	}
 }
 
 // ReportResult implements handoff.Environment.

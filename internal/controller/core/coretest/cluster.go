@@ -72,6 +72,8 @@ type Term struct {
 	Receivers map[core.Session]func(proto.Message)
 	// notified is set by Notify and cleared by the call that waits on the topic.
 	notified map[core.Topic]bool
+	// OnNotify, if set, gets each topic. It must not call the core.
+	OnNotify func(core.Topic)
 }
 
 // SignInsecurely returns zeros, since signatures would be most of a test's time.
@@ -268,6 +270,9 @@ func (t *Term) SendToStore(session core.Session, command *nodepb.StoreCommand) {
 
 // Notify implements core.Sink.
 func (t *Term) Notify(topic core.Topic) {
+	if t.OnNotify != nil {
+		t.OnNotify(topic)
+	}
 	if _, isWatched := t.notified[topic]; isWatched {
 		t.notified[topic] = true
 	}

@@ -15,9 +15,11 @@ const (
 	absentHolder
 	// undecidedCopy is a copy of the recorded VM that has neither ended nor become its owner.
 	undecidedCopy
-	// unidentifiedVM has no record and has not shown its grants. unrecordedVM has shown one of the disk.
+	// unidentifiedVM is a copy that the records lack, and has not shown its grants. unrecordedVM has shown one of the disk.
 	unidentifiedVM
 	unrecordedVM
+	// unconfirmedAttachment stands for an error of checkAttachment.
+	unconfirmedAttachment
 )
 
 type possibleUser struct {
@@ -29,7 +31,7 @@ func (user possibleUser) getExcludedScope() Scope {
 	switch user.kind {
 	case noUser:
 		return AnyVM
-	case unidentifiedVM, unrecordedVM:
+	case unidentifiedVM, unrecordedVM, unconfirmedAttachment:
 		return RecordedVM
 	default:
 		return NoVM
@@ -72,6 +74,9 @@ func (l *Ledger) findUser(survey *segments.Survey) (user possibleUser) {
 	if hostName, description := l.config.FindUnrecordedVM(l.disk.Id, survey.GetSupersedingGrantNumber()); hostName != "" {
 		return possibleUser{unrecordedVM, hostName, description}
 	}
+	if user.kind == noUser && l.isDetachable() && l.needsHolders(survey) && l.checkAttachment() != nil {
+		user.kind = unconfirmedAttachment
+	}
 	return user
 }
 
@@ -82,9 +87,11 @@ func (l *Ledger) describeUser(user possibleUser) error {
 	case undecidedCopy:
 		return apicall.NewStateError("%s has a grant of the disk, and a copy of the VM that has neither ended nor become its owner", user.hostName)
 	case unidentifiedVM:
-		return apicall.NewStateError("%s has a grant of the disk, and a VM that has no record; `host show %[1]s` follows its adoption", user.hostName)
+		return apicall.NewStateError("%s has a grant of the disk, and a VM that has no record or an outdated one; `host show %[1]s` follows its adoption", user.hostName)
 	case unrecordedVM:
-		return apicall.NewStateError("%s has a grant of the disk, and a VM that has no record: %s", user.hostName, user.vmDescription)
+		return apicall.NewStateError("%s has a grant of the disk, and a VM that has no record of that: %s", user.hostName, user.vmDescription)
+	case unconfirmedAttachment:
+		return l.checkAttachment()
 	default:
 		return nil
 	}

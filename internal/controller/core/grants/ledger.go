@@ -106,6 +106,9 @@ func (l *Ledger) markRestored() {
 
 // reconcileGrants makes the record cover the grants of a survey whose holders have all answered.
 func (l *Ledger) reconcileGrants(survey *segments.Survey) {
+	if l.isDetachable() {
+		l.set.applyFence(l, min(survey.GetSupersedingGrantNumber(), MaxReportedNumber))
+	}
 	l.surveyState = surveyState{}
 	l.raiseNumber(min(survey.HighestGrantNumber, MaxReportedNumber))
 	l.disk.LimitExactState(survey.Fence.GrantNumber())

@@ -26,7 +26,7 @@ const MaxReportedNumber = math.MaxInt32
 type Holder struct {
 	// HasAnswered is set if the host is connected or confirmed down.
 	HasAnswered bool
-	// HasUnidentifiedVM is set if it has a copy of a VM without a record, and has not shown that copy's grants.
+	// HasUnidentifiedVM is set if it has a copy that the records lack, and has not shown that copy's grants.
 	HasUnidentifiedVM bool
 	// Reports is keyed by VM id.
 	Reports map[uint64]*nodepb.CopyReport
@@ -43,7 +43,7 @@ type Environment interface {
 	// FindUnreportedHost returns the first host from firstName on that has neither connected in this term nor is confirmed down, or "".
 	FindUnreportedHost(firstName string) string
 	GetHolder(hostName string) Holder
-	// FindUnrecordedVM returns a host that has shown a grant of the disk, from minNumber up, for a VM without a record, or "".
+	// FindUnrecordedVM returns a host that has shown a grant of the disk, from minNumber up, for a VM whose record lacks the disk, or "".
 	FindUnrecordedVM(diskID uint64, minNumber uint32) (hostName, description string)
 	// DescribeHostRemedy says how an operator ends the wait for a host.
 	DescribeHostRemedy(hostName string) string

@@ -73,6 +73,7 @@ func authorizeAll(purpose Purpose, ledgers []*Ledger) (permit Permit, result err
 }
 
 func (l *Ledger) applyDecision(purpose Purpose) error {
+	l.surveyFirstDisk()
 	l.updateConfigurationDeadline()
 	facts := l.collectFacts(l.lastSurvey)
 	decision := facts.Decide(purpose)
@@ -141,7 +142,7 @@ func (l *Ledger) DeleteDisk(permit Permit) {
 
 // AuthorizeRecovery is Authorize for a `disk recover`, whose survey has asked every connected replica.
 func (l *Ledger) AuthorizeRecovery(survey *segments.Survey) (Permit, error) {
-	if !l.config.Storage.MayLackRecovery(l.disk) {
+	if l.surveyFirstDisk(); !l.config.Storage.MayLackRecovery(l.disk) {
 		l.applySurvey(survey)
 	}
 	ended := &holderSurvey{Survey: survey, endTime: l.config.Clock.Now()}

@@ -27,18 +27,22 @@ func (s *Set) RecordEndedGrants(host *record.Host, report *nodepb.CopyReport) {
 		if report.GrantNumber > l.getRecordedNumber() || nodepb.HasGrantEnded(l.endedGrants, host.Name, host.BootId, report.GrantNumber) {
 			continue
 		}
-		// The record and queued assignments share the old slice.
-		entries := slices.DeleteFunc(slices.Clone(l.endedGrants), func(entry *nodepb.EndedGrants) bool {
-			return entry.Host == host.Name && entry.BootId == host.BootId
-		})
-		entries = append(entries, &nodepb.EndedGrants{Host: host.Name, BootId: host.BootId, LastNumber: report.GrantNumber})
-		slices.SortStableFunc(entries, func(a, b *nodepb.EndedGrants) int { return cmp.Compare(b.LastNumber, a.LastNumber) })
-		l.endedGrants = entries[:min(len(entries), maxEndedGrantsCount)]
+		l.addEndedGrant(host.Name, host.BootId, report.GrantNumber)
 		// The destination's fence removes a source's grant from the replicas, so a handoff needs no write.
 		if report.HasEndedHere || report.GrantNumber > s.record.Owner.GetGrantNumber() {
 			l.editRecord().EndedGrants = l.endedGrants
 		}
 	}
+}
+
+func (l *Ledger) addEndedGrant(hostName string, bootID uint64, lastNumber uint32) {
+	// The record and queued assignments share the old slice.
+	entries := slices.DeleteFunc(slices.Clone(l.endedGrants), func(entry *nodepb.EndedGrants) bool {
+		return entry.Host == hostName && entry.BootId == bootID
+	})
+	entries = append(entries, &nodepb.EndedGrants{Host: hostName, BootId: bootID, LastNumber: lastNumber})
+	slices.SortStableFunc(entries, func(a, b *nodepb.EndedGrants) int { return cmp.Compare(b.LastNumber, a.LastNumber) })
+	l.endedGrants = entries[:min(len(entries), maxEndedGrantsCount)]
 }
 
 // HasOwnerReportedEnd requires an Owner in the record. The replicas list any later grant of its host.

@@ -15,6 +15,8 @@ type VM interface {
 	// MayUseDisks reports whether a copy runs, may run again or is about to.
 	MayUseDisks() bool
 	HasOpenAttempt() bool
+	// HasConfirmedDisks reports whether no host reports a copy that the record lacks, and the owner, if any, reports the recorded disks.
+	HasConfirmedDisks() bool
 	// SupersedeCopies records that no copy with a grant up to number may run.
 	SupersedeCopies(number uint32)
 	QueueReconcile()

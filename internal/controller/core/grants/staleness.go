@@ -133,6 +133,9 @@ func (s *Set) applyFence(l *Ledger, number uint32) {
 		return
 	}
 	s.vm.SupersedeCopies(number - 1)
+	if l.isDetachable() {
+		s.raiseNumber(number - 1) // The disk may leave before it is reconciled, and the next copy must not be superseded.
+	}
 	if isUnrecorded || s.IsOwnerSuperseded() {
 		// The copy that was reported running is not the VM's latest boot.
 		s.savePendingConfirmation()

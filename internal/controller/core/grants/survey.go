@@ -110,7 +110,7 @@ func (l *Ledger) finishSurvey(survey *segments.Survey, err error) {
 
 // applySurvey corrects what the replicas know better than the records, whether or not the holders have answered.
 func (l *Ledger) applySurvey(survey *segments.Survey) {
-	if l.set != nil {
+	if l.set != nil && l.isFenceOfVM(survey) {
 		l.set.applyFence(l, min(survey.GetSupersedingGrantNumber(), MaxReportedNumber))
 	}
 	for _, grant := range l.listUnresolvedGrants(survey) {

@@ -154,7 +154,8 @@ func (s *state) evaluateClaim(h Host) Claim {
 	switch {
 	case !HasRightToRun(h.Report) || s.isSuperseded(h) || s.isActive && (h.Report.GrantNumber <= s.owner.GrantNumber || s.hasFailedGrant(h)):
 		return NoClaim
-	case h.HasSignedGrants || h.isHolder(s.owner) || h.isHolder(s.start.GetTarget()) || s.attempt != nil && h.isHolder(GetDestinationHolder(s.attempt)):
+	// A restore forgets the stop of a former owner, after which the VM's hardware may have changed.
+	case h.HasSignedGrants || h.isHolder(s.owner) && !s.vm.NeedsManualStart || h.isHolder(s.start.GetTarget()) || s.attempt != nil && h.isHolder(GetDestinationHolder(s.attempt)):
 		return AcceptedClaim
 	}
 	return UnprovenClaim

@@ -44,6 +44,23 @@ func (m *Manager) claimOrphans(d *Disk) {
 	}
 }
 
+// FindOrphanDisk reports whether a connected store has a replica of a disk without a record.
+// If none has, it returns two absent stores that may be a quorum of that disk, or nil.
+func (m *Manager) FindOrphanDisk(diskID uint64) (exists bool, absentNames []string) {
+	for _, s := range m.stores.Values() {
+		if len(s.orphans[diskID]) > 0 {
+			return true, nil
+		}
+		if !s.IsConnected() && !s.IsRemoved && !s.IsConfirmedDown {
+			absentNames = append(absentNames, s.Name)
+		}
+	}
+	if len(absentNames) < vdisk.Quorum {
+		return false, nil
+	}
+	return false, absentNames[:vdisk.Quorum]
+}
+
 const orphanRemedy = "`disk orphans` lists such disks, and `disk adopt` gives each a record, after which it can be moved or deleted"
 
 // describeOrphans returns "" if orphans is empty.

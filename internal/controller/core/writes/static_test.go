@@ -41,7 +41,7 @@ var unsavedFunctions = map[string]string{
 	"machine.addPermit":         fillsNewRecord,
 	"machine.encodeState":       fillsNewRecord,
 	"wave.addSampleVMs":         fillsNewRecord,
-	"core.adoptVM":              fillsNewRecord,
+	"core.acquireDisks":         fillsNewRecord,
 	"core.startAttempt":         fillsNewRecord,
 	"core.createAttempt":        fillsNewRecord,
 	"core.applyMaxPause":        fillsNewRecord,

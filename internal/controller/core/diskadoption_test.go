@@ -1,0 +1,178 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/coretest"
+	"drainless/internal/controller/record"
+)
+
+func detachDisk(c *coretest.Cluster, vmName, diskName string) {
+	c.T.Helper()
+	coretest.MustCall(c, (*core.Core).DetachDisk, &apiv1.DetachDiskRequest{Name: vmName, DiskName: diskName})
+}
+
+// createStoppedVM creates the VM "old" with the disks "old-0" and "old-1".
+func createStoppedVM(c *coretest.Cluster) {
+	spec := coretest.NewSpec("old")
+	spec.Disks = append(spec.Disks, &apiv1.DiskSpec{SizeBytes: coretest.Mebibyte})
+	coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-1", Wait: true})
+	c.StopAndWait("old")
+}
+
+func TestFirstDiskCannotBeReplacedSoARestoredVMNeverRunsTwice(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	c.StopAndWait("vm")
+	backup := c.TakeSnapshot()
+	_, err := attachSpareDisk(c)
+	require.NoError(t, err)
+	_, detachErr := coretest.Call(c, (*core.Core).DetachDisk, &apiv1.DetachDiskRequest{Name: "vm", DiskName: "vm-0"})
+	started := c.StartVM("vm", "host-1")
+	c.SetReachable(c.Hosts[1], false)
+	c.RestoreEtcd(backup)
+	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+	c.Sleep(20 * time.Second)
+	c.ReconnectHost(c.Hosts[1])
+	c.Sleep(20 * time.Second)
+	c.RequireRunningHosts(started, "host-1")
+	require.ErrorContains(t, detachErr, "`vm delete vm`, which keeps the disks")
+}
+
+func TestRestoredVMTakesADiskFromAnotherRecord(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	createStoppedVM(c)
+	backup := c.TakeSnapshot()
+	detachDisk(c, "old", "old-1")
+	c.MigrateVM("vm", "host-1")
+	coretest.MustCall(c, (*core.Core).AttachDisk, &apiv1.AttachDiskRequest{Name: "vm", DiskName: "old-1"})
+	c.RestoreEtcd(backup)
+	c.Sleep(5 * time.Second)
+	require.Equal(t, "vm", c.GetDisk("old-1").VmName)
+	require.Len(t, c.StartVM("old", "").Spec.Disks, 1)
+	c.MigrateVM("vm", "host-0")
+	require.NoError(t, c.World.CheckDisksInUse())
+}
+
+func TestDisksOfACopyThatCannotBeAdoptedAreInUse(t *testing.T) {
+	for name, finish := range map[string]func(*coretest.Cluster){
+		"remedy": func(c *coretest.Cluster) {
+			c.DeleteKeepingDisks("old")
+			c.WaitUntil("the VM has its disks", func() bool { return len(c.GetVM("vm").Spec.Disks) == 3 })
+			c.MigrateVM("vm", "host-1")
+		},
+		"forced stop": func(c *coretest.Cluster) {
+			c.StopAndWait("vm")
+			c.RequireRunningHosts(c.GetVM("vm"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithSpareDisk(t)
+			createStoppedVM(c)
+			backup := c.TakeSnapshot()
+			c.DeleteKeepingDisks("old")
+			c.StopAndWait("vm")
+			for _, diskName := range []string{"spare", "old-0"} {
+				coretest.MustCall(c, (*core.Core).AttachDisk, &apiv1.AttachDiskRequest{Name: "vm", DiskName: diskName})
+			}
+			c.StartVM("vm", "host-0")
+			c.RestoreEtcd(backup)
+			c.Sleep(time.Minute)
+			const cause = "host-0 has a grant of the disk"
+			coretest.RequireRefusal(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "spare"}, codes.FailedPrecondition, cause)
+			coretest.RequireRefusal(c, coretest.RequestDiskGrant, &apiv1.GrantDiskRequest{Name: "old-0"}, codes.FailedPrecondition, cause)
+			coretest.RequireRefusal(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old", DeleteDisks: true}, codes.FailedPrecondition, cause)
+			finish(c)
+		})
+	}
+}
+
+func TestFenceOfADetachedDiskStopsNoRestoredVM(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	_, err := attachSpareDisk(c)
+	require.NoError(t, err)
+	backup := c.TakeSnapshot()
+	c.MigrateVM("vm", "host-1")
+	detachDisk(c, "vm", "spare")
+	for range 3 {
+		c.FenceAsOperator(c.GrantDisk("spare"), 1)
+	}
+	c.SetReachable(c.Hosts[1], false)
+	c.RestoreEtcd(backup)
+	c.Sleep(20 * time.Second)
+	c.ReconnectHost(c.Hosts[1])
+	c.Sleep(5 * time.Second)
+	c.RequireRunningHosts(c.GetVM("vm"), "host-1")
+	requireDiskCount(c, 1)
+}
+
+func TestFenceOfASecondDiskKeepsASupersededCopyFromMigrating(t *testing.T) {
+	for _, isHostLate := range []bool{false, true} {
+		c := newClusterWithSpareDisk(t)
+		_, err := attachSpareDisk(c)
+		require.NoError(t, err)
+		backup := c.TakeSnapshot()
+		c.ConfirmRunningHostDown(c.Hosts[0])
+		c.StopAndWait("vm")
+		c.FenceAsOperator(c.GrantDisk("spare"), 3)
+		c.Unreachable["host-0"] = isHostLate
+		c.RestoreEtcd(backup)
+		c.Sleep(10 * time.Second)
+		c.ReconnectHost(c.Hosts[0])
+		c.StartMigration("vm", "host-1")
+		c.Sleep(40 * time.Second)
+		c.RequireRunningHosts(c.GetVM("vm"))
+	}
+}
+
+func TestRestoreRepeatsNoChangeOfDisks(t *testing.T) {
+	for state, expectedCount := range map[apiv1.PlugState]int{apiv1.PlugState_PLUG_STATE_ATTACHING: 1, apiv1.PlugState_PLUG_STATE_DETACHING: 2} {
+		c := newClusterWithSpareDisk(t)
+		_, err := attachSpareDisk(c)
+		require.NoError(t, err)
+		backup := c.EditRecords(func(value record.Record) {
+			if v, isVM := value.(*record.Vm); isVM {
+				v.Spec.Disks[1].PlugState = state
+			}
+		})
+		if expectedCount == 1 {
+			detachDisk(c, "vm", "spare")
+		}
+		c.RestoreEtcd(backup)
+		c.Sleep(10 * time.Second)
+		requireDiskCount(c, expectedCount)
+	}
+}
+
+func TestRestoredVMAdoptsTheSizeOfItsCopy(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	backup := c.TakeSnapshot()
+	c.StopAndWait("vm")
+	const memoryBytes uint64 = 2 * coretest.VMMemoryBytes
+	coretest.MustCall(c, (*core.Core).UpdateVM, &apiv1.UpdateVmRequest{Name: "vm", MemoryBytes: new(memoryBytes), VcpuCount: new(uint32(2))})
+	c.StartVM("vm", "host-0")
+	c.RestoreEtcd(backup)
+	c.Sleep(5 * time.Second)
+	require.EqualValues(t, 2, c.GetVM("vm").Spec.VcpuCount)
+	require.Equal(t, memoryBytes, c.GetHost("host-0").UsedMemoryBytes)
+}
+
+func TestStoppedVMFindsTheVariablesDiskThatItsRestoredRecordLacks(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.StopAndWait("vm")
+	coretest.RestartWithEditedRecords(c, func(v *record.Vm) {
+		v.Spec.Vmm, v.UefiVariables = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{Firmware: apiv1.Firmware_FIRMWARE_UEFI}}, []byte("older")
+	})
+	backup := c.TakeSnapshot()
+	expectedID := c.StartVM("vm", "").Spec.UefiVariablesDisk.Id
+	c.StopAndWait("vm")
+	c.RestoreEtcd(backup)
+	require.Equal(t, expectedID, c.StartVM("vm", "").Spec.UefiVariablesDisk.Id)
+	require.Empty(t, coretest.Read(c, (*core.Core).ListOrphanDisks, &apiv1.ListOrphanDisksRequest{}).Disks)
+}

@@ -1,0 +1,51 @@
+package grants
+
+import (
+	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/segments"
+)
+
+// A VM keeps its first disk, so the replicas of that one know every host that may run the VM. Any other disk may
+// have left it under records that are lost. Its replicas then know nothing of the VM's copies, and its fence is that of another user.
+
+func (l *Ledger) isDetachable() bool { return l.set != nil && l.set.ledgers[0] != l }
+
+// surveyFirstDisk starts the survey on which checkAttachment depends.
+func (l *Ledger) surveyFirstDisk() {
+	if l.isDetachable() && !l.isReconciled() {
+		_ = l.set.ledgers[0].applyDecision(ForStop) // checkAttachment reports the error.
+	}
+}
+
+// checkAttachment returns an error unless every copy of the disk's VM is known, and has the disks of the record. It has no effects.
+func (l *Ledger) checkAttachment() error {
+	first := l.set.ledgers[0]
+	if err := first.describeBlocker(first.collectFacts(first.lastSurvey).Decide(ForStop).Blocker, first.lastSurvey); err != nil {
+		return err
+	}
+	if !l.set.vm.HasConfirmedDisks() {
+		return apicall.NewStateError("the records may be outdated, and the host of VM %q has not confirmed that it has disk %q; `vm show %[1]s` follows that", l.set.record.Spec.Name, l.disk.Name)
+	}
+	return nil
+}
+
+// isFenceOfVM reports whether the survey's fence excludes the lower grants of the disk's VM although the disk is not reconciled.
+func (l *Ledger) isFenceOfVM(survey *segments.Survey) bool {
+	return !l.isDetachable() || survey.GetSupersedingGrantNumber() <= l.getRecordedNumber() || l.set.record.IsActive && l.checkAttachment() == nil
+}
+
+// RecordDetachment follows the owner's release of the disk of l. No report of an end will name that disk, and a later user must not wait for the host.
+func (s *Set) RecordDetachment(l *Ledger) {
+	owner := s.record.Owner
+	l.addEndedGrant(owner.Host, owner.BootId, owner.GrantNumber)
+	l.editRecord().EndedGrants = l.endedGrants
+}
+
+// GetRecordedNumber returns the highest grant that the records know the disk to have had.
+func (l *Ledger) GetRecordedNumber() uint32 { return l.getRecordedNumber() }
+
+// RecordUse precedes the adoption of a detached disk by a copy that has it under grantNumber.
+func (l *Ledger) RecordUse(grantNumber uint32) {
+	l.endOperatorGrant()
+	l.disk.LowerExactGrantNumber(grantNumber - 1)
+}
