@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"drainless/internal/vmm/libvirt"
 	"drainless/internal/vmm/libvirt/daemon"
 	"drainless/internal/vmm/libvirt/domainxml"
+	"drainless/internal/vmm/libvirt/hostapi"
 )
 
 const (
@@ -35,6 +37,8 @@ type libvirtLink struct {
 	// session is the latest one, or nil, and has had report.
 	session *controlSession
 	report  *nodepb.LibvirtReport
+	// mayReboot is that of the release mark, and isMarkPending is true until libvirt's hook can see it.
+	mayReboot, isMarkPending bool
 }
 
 func (l *libvirtLink) createDriver(config Config) *libvirt.Driver {
@@ -78,8 +82,23 @@ func (l *libvirtLink) sendRequest(request *nodepb.DomainRequest) {
 	l.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_DomainRequest{DomainRequest: request}})
 }
 
+// setMayReboot reports every domain whose start the hook may still admit.
+func (l *libvirtLink) setMayReboot(mayReboot bool) {
+	l.mutex.Lock()
+	l.mayReboot, l.isMarkPending = mayReboot, l.isEnabled
+	l.mutex.Unlock()
+	l.reportChange()
+}
+
+// buildReport needs the mutex. A host that cannot store its mark for the hook is not safe.
 func (l *libvirtLink) buildReport() *nodepb.LibvirtReport {
+	var markErr error
+	if l.isMarkPending {
+		markErr = hostapi.SetRebootMark(hostapi.SocketPath, l.mayReboot)
+		l.isMarkPending = markErr != nil
+	}
 	names, err := daemon.ListDomains(l.stateDirectory)
+	err = errors.Join(markErr, err)
 	report := &nodepb.LibvirtReport{IsEnabled: l.isEnabled, DomainCount: uint32(len(names))}
 	if err != nil {
 		report.Error = err.Error()

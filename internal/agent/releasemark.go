@@ -24,6 +24,7 @@ func (a *agent) loadReleaseMark() {
 		a.logger.Warn("cannot read the release mark", "error", err)
 		a.releaseMark.Reset()
 	}
+	a.libvirt.setMayReboot(a.releaseMark.MayReboot)
 }
 
 // setReleaseMark stores mark unless the host has a later one, and reports the result.
@@ -36,6 +37,7 @@ func (a *agent) setReleaseMark(mark *nodepb.ReleaseMark) {
 		if err := saveMessage(a.runtime.getReleaseMarkPath(), mark); err != nil {
 			a.logger.Warn("cannot save the release mark", "error", err)
 		}
+		a.libvirt.setMayReboot(mark.MayReboot)
 	}
 	a.session.enqueue(&nodepb.HostMessage{Body: &nodepb.HostMessage_ReleaseMark{ReleaseMark: a.releaseMark}})
 }

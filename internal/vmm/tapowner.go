@@ -18,12 +18,21 @@ type Disks interface {
 	RecordPause()
 	BeginResume()
 	FinishResume()
-	// SetConnectionCheck calls isInert for each new connection. One for which it returns true starts no device.
-	SetConnectionCheck(isInert func() bool)
+	SetConnectionGuard(guard ConnectionGuard)
+	// HasMissedDisconnect is that of Config.
+	HasMissedDisconnect() bool
 	// CheckStopped returns an error if a device runs.
 	CheckStopped() error
 	// GetStopTime returns the earliest time at which one of the stopped devices has stopped after since, or the zero time.
 	GetStopTime(since time.Time) time.Time
+}
+
+// ConnectionGuard decides what the disks' back ends serve. Both methods may block.
+type ConnectionGuard interface {
+	// AdmitConnection precedes the first read of a new connection. After false, the back end only closes its descriptor.
+	AdmitConnection(diskIndex int, socket *net.UnixConn) bool
+	// WaitForStart precedes the replies to a start of a device.
+	WaitForStart(ctx context.Context) error
 }
 
 // Tap is the tap device of one NIC.
@@ -34,7 +43,8 @@ type Tap struct {
 
 // TapOwner is an Instance whose VMM creates its taps, after the Launch.
 type TapOwner interface {
-	// NotifyTaps has onTaps called once the taps of a launched instance exist. An incoming migration waits for it.
+	// NotifyTaps has onTaps called once the taps of a launched instance exist, and in a PrepareMigration
+	// that finds other ones. The migration waits for it.
 	NotifyTaps(onTaps func())
 	ListTaps() []Tap
 	// PrepareMigration precedes each Migrate, and returns once the destination has its taps.

@@ -28,7 +28,7 @@ type testCluster struct {
 	observer *observer
 }
 
-func startCluster(t *testing.T, hostCount int) *testCluster {
+func startCluster(t *testing.T, hostCount int, buildTags ...string) *testCluster {
 	index := int(clusterCount.Add(1))
 	directory, err := os.MkdirTemp("", "libvirt-") //nolint:usetesting // The paths of sockets must be short.
 	require.NoError(t, err)
@@ -37,13 +37,13 @@ func startCluster(t *testing.T, hostCount int) *testCluster {
 	config := cluster.Config{EnableFaults: true, NodeFlags: map[string][]string{}}
 	script := "#!/bin/sh\ncase \"$*\" in\n"
 	for hostIndex := range hostCount {
-		h := startHost(t, directory, index, hostIndex)
+		h := startHost(t, directory, index, hostIndex, filepath.Dir(clustertest.Build(t, buildTags...)))
 		c.hosts, config.NodeFlags[h.name] = append(c.hosts, h), []string{"--libvirt-uri=qemu+tls://" + h.name + "/system", "--memory=64GiB"}
 		c.observer.listen(h)
 		script += fmt.Sprintf("*--machine-id=%s*) exec %s sh /etc/agent.sh \"$@\" ;;\n", h.name, strings.Join(h.listEntryArguments(), " "))
 	}
 	config.InitialProgram.Binary = filepath.Join(directory, "start-node")
-	writeFile(t, config.InitialProgram.Binary, fmt.Sprintf("%sesac\nexec %s \"$@\"\n", script, clustertest.Build(t)))
+	writeFile(t, config.InitialProgram.Binary, fmt.Sprintf("%sesac\nexec %s \"$@\"\n", script, clustertest.Build(t, buildTags...)))
 	config.Plan, err = cluster.NewPlan(cluster.Size{HostCount: hostCount, StoreCount: 3, ControllerCount: 1}, 10000+100*index, func(role pki.Role, nodeIndex int) string {
 		if role == pki.RoleHost {
 			return getHostAddress(index, nodeIndex)

@@ -54,4 +54,14 @@ func TestAHostWithADomainIsNotSafeToReboot(t *testing.T) {
 	waitForReason(`such as "foreign"`)
 	source.runVirsh("destroy", foreign.name)
 	c.WaitUntil("the host is safe", func() bool { return c.GetHost(source.name).IsSafeToReboot })
+	source.requireVirshError("reported safe to reboot", "start", foreign.name)
+	source.agent.Kill()
+	source.requireVirshError("reported safe to reboot", "start", foreign.name)
+	require.NoError(t, source.agent.Start(t.Context()))
+	source.waitUntilReady()
+	c.RunCommand("host", "uncordon", source.name)
+	c.WaitUntil("the host starts domains again", func() bool {
+		_, err := source.tryVirsh("start", foreign.name)
+		return err == nil
+	})
 }

@@ -61,7 +61,7 @@ func getHostAddress(clusterIndex, hostIndex int) string {
 	return fmt.Sprintf("198.19.%d.%d", clusterIndex, hostIndex+1)
 }
 
-func startHost(t *testing.T, parentDirectory string, clusterIndex, hostIndex int) *host {
+func startHost(t *testing.T, parentDirectory string, clusterIndex, hostIndex int, programDirectory string) *host {
 	h := &host{t: t, name: fmt.Sprint("host-", hostIndex), address: getHostAddress(clusterIndex, hostIndex), managementPort: fmt.Sprintf("m%d-%d", clusterIndex, hostIndex)}
 	h.directory = filepath.Join(parentDirectory, h.name)
 	hook, err := os.ReadFile("../../packaging/libvirt/hook")
@@ -82,7 +82,7 @@ func startHost(t *testing.T, parentDirectory string, clusterIndex, hostIndex int
 	cacheDirectory := getAbsolutePath(t, filepath.Join(*packageRoot, "../cache"))
 	require.NoError(t, os.MkdirAll(cacheDirectory, 0o755))
 	holder := exec.Command("unshare", "--mount", "--net", "--uts", "sh", getAbsolutePath(t, "host.sh"), h.name, h.directory,
-		getAbsolutePath(t, *packageRoot), getAbsolutePath(t, *guestDirectory), cacheDirectory, filepath.Dir(clustertest.Build(t)))
+		getAbsolutePath(t, *packageRoot), getAbsolutePath(t, *guestDirectory), cacheDirectory, programDirectory)
 	holder.Stderr = os.Stderr
 	output, err := holder.StdoutPipe()
 	require.NoError(t, err)

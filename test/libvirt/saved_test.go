@@ -20,7 +20,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/fault"
-	"drainless/internal/testing/knownissue"
 )
 
 // compressorScript takes the role of gzip, and keeps a save in its copy of the memory while the file "hold" exists.
@@ -32,8 +31,8 @@ exec cat
 // minPendingCount exceeds the requests that fio's start-up has on the read-only disk.
 const minPendingCount = 64
 
-// diskConnectionPattern matches an accepted connection in /proc/net/unix.
-var diskConnectionPattern = regexp.MustCompile(` 03 +([1-9]\d*) /run/drainless-libvirt/\S+-\d+\.sock`)
+// diskConnectionPattern matches a connection in /proc/net/unix that the agent or the socket holder has accepted.
+var diskConnectionPattern = regexp.MustCompile(` 03 +([1-9]\d*) /\S+-\d+\.sock`)
 
 // saveFault begins with pending requests on frozen store nodes, and ends with a domain that runs or is about to.
 type saveFault struct {
@@ -69,6 +68,14 @@ var saveFaults = []saveFault{
 		require.NoError(d.T, finishSave())
 		d.startSavedDomain()
 	}},
+	{"the agent restarts before the stop, and is replaced in the copy", func(d *domain) {
+		d.host.agent.Kill()
+		d.restartAgent()
+		finishSave := d.beginHeldSave()
+		require.NoError(d.T, d.host.agent.Replace(d.Context))
+		require.NoError(d.T, finishSave())
+		d.startSavedDomain()
+	}},
 	{"the agent restarts between a suspend and a resume", func(d *domain) {
 		d.host.runVirsh("suspend", d.name)
 		d.host.agent.Kill()
@@ -97,9 +104,10 @@ var saveFaults = []saveFault{
 	}},
 	{"the agent returns to a suspended domain before libvirtd", func(d *domain) {
 		d.suspendWithoutAgent()
+		holderConnections := d.waitForReconnect(nil)
 		d.host.libvirtd.kill()
 		d.restartAgent()
-		connections := d.waitForReconnect(nil)
+		connections := d.waitForReconnect(holderConnections)
 		time.Sleep(*faultDuration)
 		d.host.libvirtd.start()
 		d.waitForReconnect(connections)
@@ -191,11 +199,8 @@ func TestASaveWithoutAnAgent(t *testing.T) {
 	t.Parallel()
 	startCluster(t, 1).createDomain("database").runSaveFaults([]saveFault{{"the agent is down throughout", func(d *domain) {
 		d.host.agent.Kill()
-		_, err := d.host.tryVirsh("managedsave", d.name)
-		if d.restartAgent(); strings.Contains(d.host.runVirsh("version"), "QEMU 11.1.") {
-			knownissue.ExpectFailure(t, "save-without-agent", err)
-		}
-		require.NoError(t, err)
+		d.host.runVirsh("managedsave", d.name)
+		d.restartAgent()
 		d.startSavedDomain()
 	}}})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
 
@@ -22,8 +23,9 @@ type ownerInstance struct {
 func (d *Driver) wrapTapOwner(guest vmm.Instance, owner vmm.TapOwner, config vmm.Config) vmm.Instance {
 	o := &ownerInstance{instance: d.newInstance(guest, config, nil), owner: owner}
 	o.loadTaps()
+	var hasHadTaps atomic.Bool
 	owner.NotifyTaps(func() {
-		if err := o.prepareTaps(config.IsIncoming); err != nil {
+		if err := o.prepareTaps(!hasHadTaps.Swap(true) && config.IsIncoming); err != nil {
 			o.logger.Error("could not prepare the taps, so a pause will lose frames", "error", err)
 		}
 	})
@@ -32,6 +34,7 @@ func (d *Driver) wrapTapOwner(guest vmm.Instance, owner vmm.TapOwner, config vmm
 
 // loadTaps makes the instance visible if it has taps.
 func (o *ownerInstance) loadTaps() {
+	o.nics = nil // A receiver may share the earlier slice.
 	for index, device := range o.owner.ListTaps() {
 		o.nics = append(o.nics, nic{index: index, address: device.Address, tapName: device.Name, isTransient: true})
 	}

@@ -23,6 +23,9 @@ func (s *Set) CutDisks(snapshot vdisk.SnapshotID, diskIDs []uint64) (*client.Pen
 		if !isStored {
 			return nil, fmt.Errorf("disk %s is not in the store", vdisk.ID(diskID))
 		}
+		if err := v.endEmptyReplay(); err != nil {
+			return nil, err
+		}
 		attachments = append(attachments, attachment.UnwrapAttachment())
 	}
 	if testhook.IsMutated(testhook.CutDisksSeparately) {

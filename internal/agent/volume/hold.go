@@ -1,8 +1,11 @@
 package volume
 
 import (
+	"fmt"
+
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
 )
 
 // HoldStoppedDisks gives a session to each disk whose device stays stopped, from now on. A migration
@@ -37,4 +40,18 @@ func (v *volume) holdIfStopped() {
 	if session, err := v.startSession(vdisk.StartReplay, func([]*vdisk.Request) {}); err == nil {
 		v.holdSession = session
 	}
+}
+
+// endEmptyReplay lets the hold of a stopped device take a cut, if no request is pending. That equals a start of the device.
+func (v *volume) endEmptyReplay() error {
+	v.set.mutex.Lock()
+	hold := v.holdSession
+	v.set.mutex.Unlock()
+	// The device takes a request only in a later session, after which EndReplay has no effect.
+	if hold != nil && v.device.HasNothingToReplay() {
+		hold.EndReplay()
+	} else if hold != nil && v.device.GetPendingCount() > 0 {
+		return fmt.Errorf("%w: the guest is paused with %d pending requests on disk %s; resume it, since a snapshot needs no pause", client.ErrCutInterrupted, v.device.GetPendingCount(), v.spec.Name)
+	}
+	return nil
 }

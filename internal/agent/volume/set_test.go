@@ -233,3 +233,19 @@ func TestReplayThatLacksSpaceIsRepeatedAfterARecovery(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, completed, 1)
 }
+
+func TestAStoppedDiskCanBeCutOnlyWithoutPendingRequests(t *testing.T) {
+	for _, hasRequest := range []bool{false, true} {
+		f := newFixture(t, Config{CanStayStopped: true})
+		v := f.set.listVolumes()[0]
+		if hasRequest {
+			f.publishRead()
+		}
+		require.NoError(t, f.startDevice())
+		v.device.Suspend()
+		f.set.HoldStoppedDisks()
+		f.runFor(time.Minute)
+		require.Equal(t, hasRequest, v.endEmptyReplay() != nil)
+		require.Equal(t, !hasRequest, v.holdSession.(*blktest.Session).IsReplayEnded())
+	}
+}

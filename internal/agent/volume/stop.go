@@ -2,9 +2,11 @@ package volume
 
 import (
 	"fmt"
+	"net"
 	"time"
 
 	"drainless/internal/virtio/blk"
+	"drainless/internal/vmm"
 )
 
 // EnableSaves implements vmm.Disks.
@@ -51,10 +53,13 @@ func (s *Set) ImportSavedStates(states [][]byte) error {
 	return nil
 }
 
-// SetConnectionCheck implements vmm.Disks.
-func (s *Set) SetConnectionCheck(isInert func() bool) {
-	for _, v := range s.listBlockVolumes() {
-		v.device.SetConnectionCheck(isInert)
+// SetConnectionGuard implements vmm.Disks.
+func (s *Set) SetConnectionGuard(guard vmm.ConnectionGuard) {
+	for index, v := range s.listBlockVolumes() {
+		v.device.SetFrontEndGuard(blk.FrontEndGuard{
+			AdmitConnection: func(socket *net.UnixConn) bool { return guard.AdmitConnection(index, socket) },
+			WaitForStart:    guard.WaitForStart,
+		})
 	}
 }
 

@@ -78,8 +78,8 @@ type volume struct {
 
 	// Set.mutex guards the sessions, of which at most one is not nil.
 	deviceSession *deviceSession
-	// holdSession fences a disk whose device is stopped. It submits nothing and never
-	// calls EndReplay, so it settles nothing that the device has yet to replay.
+	// holdSession fences a disk whose device is stopped. It submits nothing, and calls
+	// EndReplay only with an empty log, so it settles nothing that the device has yet to replay.
 	holdSession vdisk.Session
 	// lacksSession is true from a holdIfStopped that finds no session until the next start.
 	lacksSession bool

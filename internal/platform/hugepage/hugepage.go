@@ -29,13 +29,18 @@ const (
 // It avoids unix.Mmap and unix.Munmap, which hold one mutex of the whole process.
 func Map(descriptor, sizeBytes int) ([]byte, error) {
 	var reservation, address unsafe.Pointer
-	var err error
-	flags, reservedBytes := unix.MAP_SHARED|unix.MAP_NORESERVE, uintptr(sizeBytes)+PageBytes
+	var status unix.Stat_t
+	err := unix.Fstat(descriptor, &status)
+	if err != nil {
+		return nil, fmt.Errorf("fstat: %w", err)
+	}
+	alignmentBytes := max(PageBytes, uintptr(status.Blksize)) // hugetlbfs accepts only a multiple of its page size.
+	flags, reservedBytes := unix.MAP_SHARED|unix.MAP_NORESERVE, uintptr(sizeBytes)+alignmentBytes
 	if sizeBytes >= MinMemoryBytes {
 		if reservation, err = unix.MmapPtr(-1, 0, nil, reservedBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE); err != nil {
 			return nil, fmt.Errorf("reserve %d bytes of address space: %w", reservedBytes, err)
 		}
-		flags, address = flags|unix.MAP_FIXED, unsafe.Add(reservation, -uintptr(reservation)%PageBytes)
+		flags, address = flags|unix.MAP_FIXED, unsafe.Add(reservation, -uintptr(reservation)%alignmentBytes)
 	}
 	if address, err = unix.MmapPtr(descriptor, 0, address, uintptr(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, flags); err != nil {
 		if reservation != nil {
@@ -48,7 +53,7 @@ func Map(descriptor, sizeBytes int) ([]byte, error) {
 		mappedBytes := uintptr(sizeBytes) + -uintptr(sizeBytes)%uintptr(unix.Getpagesize())
 		// These fail only for an empty range.
 		_ = unix.MunmapPtr(reservation, headBytes)
-		_ = unix.MunmapPtr(unsafe.Add(address, mappedBytes), PageBytes-headBytes)
+		_ = unix.MunmapPtr(unsafe.Add(address, mappedBytes), alignmentBytes-headBytes)
 	}
 	return unsafe.Slice((*byte)(address), sizeBytes), nil
 }

@@ -59,6 +59,9 @@ func newControllerCommand() *cobra.Command {
 func newHostCommand() *cobra.Command {
 	var config agent.Config
 	return addFaultInjector(hostrole.New(&config), func(injector *fault.Injector, _ daemon.TestFlags) {
+		if config.LibvirtURI != "" {
+			reportLibvirtSteps()
+		}
 		config.OnReplacementStep = func(step replacement.Step) { fault.ReachReplacementStep(config.RuntimeDirectory, string(step)) }
 		config.OnPhase = func(event agent.PhaseEvent) {
 			injector.ReachPhase(fault.PhaseEvent{

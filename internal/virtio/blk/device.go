@@ -27,8 +27,8 @@ type Device struct {
 	hasRingInROM atomic.Bool
 	hasHandshake atomic.Bool
 	// These two are for the back end.
-	connectionCheck atomic.Pointer[func() bool]
-	stopTime        atomic.Pointer[time.Time]
+	guard    atomic.Pointer[FrontEndGuard]
+	stopTime atomic.Pointer[time.Time]
 
 	// restartMutex keeps a stop out of RestartWithRecovery. It precedes mutex.
 	restartMutex sync.Mutex

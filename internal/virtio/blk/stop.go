@@ -2,14 +2,11 @@ package blk
 
 import "time"
 
-// SetConnectionCheck has the back end start the device on no connection for which isInert has returned
-// true. isInert runs while the front end waits for its first reply, and may block.
-func (d *Device) SetConnectionCheck(isInert func() bool) { d.connectionCheck.Store(&isInert) }
-
-// IsConnectionInert calls the argument of SetConnectionCheck, if any.
-func (d *Device) IsConnectionInert() bool {
-	isInert := d.connectionCheck.Load()
-	return isInert != nil && (*isInert)()
+// HasNothingToReplay reports whether the next start would neither replay a request nor run recovery.
+func (d *Device) HasNothingToReplay() bool {
+	d.mutex.Lock()
+	defer d.unlock()
+	return d.log.CheckComplete() == nil && !d.log.IsAbandoned() && d.log.CountMarked() == 0
 }
 
 // RecordStopTime records when a front end has asked to stop the running device.

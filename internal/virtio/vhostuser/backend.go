@@ -95,6 +95,9 @@ func (b *Backend) serveSocket(accepted net.Conn) {
 	defer context.AfterFunc(b.closing, func() { _ = accepted.Close() })()
 	err := fmt.Errorf("network %q is not a Unix socket", accepted.LocalAddr().Network())
 	if socket, isUnix := accepted.(*net.UnixConn); isUnix {
+		if b.inherited == nil && !b.device.AdmitConnection(socket) {
+			return
+		}
 		defer b.beginConnection(func() { b.socket.Store(socket) })()
 		err = serveConnection(b, socket)
 		_, _ = socket.CloseRead(), socket.CloseWrite() // A duplicate would keep the front end waiting.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/platform/testhook"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/guestmem"
 	"drainless/internal/virtio/virtqueue"
@@ -49,8 +50,6 @@ type connection struct {
 	// hasExactBases is true from the first SET_INFLIGHT_FD on this host until the device starts.
 	// That front end has lost no back end, so its bases are those of the source, or 0 after a reset.
 	hasExactBases bool
-	// isInert ignores every start, without telling the front end.
-	isInert bool
 	// inflightRegion is what GET_INFLIGHT_FD returns, or noFD.
 	inflightRegion int
 }
@@ -70,7 +69,6 @@ func serveConnection(backend *Backend, socket *net.UnixConn) (err error) {
 	defer c.releaseResources()
 	reader := newMessageReader(socket)
 	defer reader.closeUnclaimedFDs()
-	isChecked := c.inherited != nil
 	if c.reader = reader; c.inherited != nil {
 		err := c.restoreState(c.inherited)
 		if c.finishInheritance(err); err != nil {
@@ -87,9 +85,6 @@ func serveConnection(backend *Backend, socket *net.UnixConn) (err error) {
 		if err != nil {
 			return err
 		}
-		if !isChecked {
-			isChecked, c.isInert = true, c.device.IsConnectionInert()
-		}
 		if err = c.answerRequest(&request); err != nil || !reader.hasMessage() {
 			if err = errors.Join(err, c.writer.flush()); err != nil {
 				return err
@@ -99,9 +94,9 @@ func serveConnection(backend *Backend, socket *net.UnixConn) (err error) {
 }
 
 func (c *connection) releaseResources() {
+	c.device.SetHandshake(false)
 	c.suspendDevice()
 	c.device.SetRingInROM(false)
-	c.device.SetHandshake(false)
 	c.kicks.close()
 	c.requests.setFD(noFD)
 	closeFDs(c.calls.fds...)
@@ -127,6 +122,7 @@ func (c *connection) answerRequest(request *message) error {
 		closeFDs(request.fds...)
 		return fmt.Errorf("%v has the reply flag", request.code)
 	}
+	testhook.ReachCrashPoint("vhostuser." + requestTypes[request.code].name)
 	reply := message{code: request.code, flags: flagReply}
 	err := c.handleRequest(request, &reply)
 	closeFDs(request.fds...)
@@ -183,6 +179,9 @@ func (c *connection) handleRequest(request, reply *message) error {
 	case getInflightFD:
 		return c.getInflightFD(request, reply)
 	case setInflightFD:
+		if err := c.device.WaitForStart(c.closing); err != nil {
+			return err
+		}
 		// The device always uses its own log. A region that QEMU copied from the
 		// source is ignored, because the handoff imports the same requests.
 		c.hasExactBases = c.hasExactBases || !c.device.IsLogShared()
@@ -286,6 +285,9 @@ func (c *connection) getInflightFD(request, reply *message) error {
 	maxQueueCount, maxQueueSize := c.device.GetQueueCount(), c.device.GetMaxRingSize()
 	if int(queueCount) > maxQueueCount || int(queueSize) > maxQueueSize {
 		return fmt.Errorf("%d queues of size %d exceed the disk's %d of size %d", queueCount, queueSize, maxQueueCount, maxQueueSize)
+	}
+	if err := c.device.WaitForStart(c.closing); err != nil {
+		return err
 	}
 	if c.device.IsLogShared() {
 		c.suspendDevice()

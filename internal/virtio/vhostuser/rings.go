@@ -235,7 +235,7 @@ func (c *connection) updateDevice() error {
 		}
 		return err
 	}
-	if c.isInert || !c.areRingsEnabled() {
+	if !c.areRingsEnabled() {
 		return nil
 	}
 	// A front end that starts its rings one at a time has yet to start the missing one.

@@ -1,11 +1,16 @@
 package vhostuser
 
 import (
+	"context"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/virtio/blk"
 )
 
 func TestAStopRecordsItsTimeAndTheRingsAndWaitsForNoRequest(t *testing.T) {
@@ -19,28 +24,33 @@ func TestAStopRecordsItsTimeAndTheRingsAndWaitsForNoRequest(t *testing.T) {
 	require.False(t, slices.Equal(make([]byte, 4), host.device.ExportSavedState()[:4]), "the state has the checksums of the stop")
 }
 
-func TestAnInertConnectionStartsNoDevice(t *testing.T) {
+func TestAGuardWithholdsTheRepliesToAStart(t *testing.T) {
 	vm, host, storage := newRunningVM(t)
 	write := vm.submitWrite(0, 0, 1)
 	waitForOperations(t, storage, 1)
 	host.restartAgent()
-	var isInert atomic.Bool
-	isInert.Store(true)
-	host.device.SetConnectionCheck(isInert.Load)
-	vm.connect(host)
-	isInert.Store(false)
-	vm.startQueues(vm.getUsedIndexes())
-	require.Equal(t, vm.getUsedIndexes(), vm.stopQueues())
-	require.Len(t, storage.GetSessions(), 1)
-	pause, err := host.backend.Pause(getContext(t))
-	require.NoError(t, err)
-	state, _ := pause.Export()
-	pause.Resume()
-	require.Nil(t, state, "another agent would not know that the connection is inert")
+	var isAdmitted atomic.Bool
+	isWaiting, permission := make(chan struct{}), make(chan struct{})
+	host.device.SetFrontEndGuard(blk.FrontEndGuard{
+		AdmitConnection: func(*net.UnixConn) bool { return isAdmitted.Load() },
+		WaitForStart: func(context.Context) error {
+			close(isWaiting)
+			<-permission
+			return nil
+		},
+	})
+	_, err := host.dial().Configure(getContext(t), vm.setup)
+	require.Error(t, err, "the guard has refused the connection")
 
-	require.NoError(t, vm.frontend.Close())
+	isAdmitted.Store(true)
+	go func() {
+		<-isWaiting
+		assert.Len(t, storage.GetSessions(), 1)
+		close(permission)
+	}()
 	vm.connect(host)
 	vm.startQueues(vm.getUsedIndexes())
+	<-permission
 	storage.Release()
 	vm.waitForRequests(write)
 }

@@ -43,7 +43,7 @@ type ringState struct {
 // be continued. The descriptors remain the back end's, and are valid until Resume.
 func (p *Pause) Export() (state *ConnectionState, fds []int) {
 	c := p.connection
-	if c == nil || c.isInert || !c.hasNegotiated || len(c.reader.receivedFDs) > 0 {
+	if c == nil || !c.hasNegotiated || len(c.reader.receivedFDs) > 0 {
 		return nil, nil
 	}
 	addFD := func(fd int) (index int) {

@@ -19,16 +19,17 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
-	"drainless/internal/vmm/libvirt/daemon"
 	"drainless/internal/vmm/libvirt/domainxml"
 	"drainless/internal/vmm/libvirt/hostapi"
 	"drainless/internal/vmm/process"
+	"drainless/internal/vmm/socketholder"
 )
 
 var errDisabled = fmt.Errorf("%w: its agent has no --libvirt-uri", vmm.ErrIncompatible)
@@ -48,6 +49,8 @@ type Driver struct {
 	config                Config
 	announcementDirectory string
 	images                imageStore
+	// probedDaemonPID is the latest libvirtd that is known to call the hook.
+	probedDaemonPID atomic.Int64
 
 	// mutex guards the maps, and the fields of every instance that change.
 	mutex sync.Mutex
@@ -58,6 +61,8 @@ type Driver struct {
 	starts    map[uint64]*pendingStart
 	// unstoredImages has the directories of saved domains until RecordEnd.
 	unstoredImages map[string]bool
+	// versionErr is the latest verdict on the versions of libvirt and QEMU.
+	versionErr error
 }
 
 // New returns a Driver, which needs Listen before it can launch a VM.
@@ -76,15 +81,8 @@ func (d *Driver) Listen(ctx context.Context) error {
 		return fmt.Errorf("--libvirt-uri needs the directory %s of the package drainless-libvirt: %w", domainxml.SocketDirectory, err)
 	}
 	go hostapi.Serve(ctx, listener, func(conn net.Conn) { hostapi.ServeConnection(conn, d.handleRequest) })
+	go d.watchVersions(ctx)
 	return nil
-}
-
-// CheckHealth returns an error if this host cannot run a domain.
-func (d *Driver) CheckHealth(ctx context.Context) error {
-	if d.config.URI == "" {
-		return errDisabled
-	}
-	return daemon.CheckVersions(ctx)
 }
 
 // update runs change with the mutex, and wakes every waitUntil.
@@ -145,10 +143,10 @@ func (*Driver) GetExtraDiskFeatures(vmm.Config) uint64 { return 0 }
 
 // Launch implements vmm.Driver. It starts no process: the hook gives the instance to a domain.
 func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
-	if err := d.CheckHealth(ctx); err != nil {
+	if err := d.checkLaunch(ctx, config.Spec.Id, config.IsIncoming); err != nil {
 		return nil, err
 	}
-	i := d.newInstance(config, savedState{IsIncoming: config.IsIncoming})
+	i := d.newInstance(config, savedState{IsIncoming: config.IsIncoming, IsLaunching: true})
 	var err error
 	d.update(func() {
 		if i.start = d.starts[config.Spec.Id]; !config.IsIncoming {
@@ -181,12 +179,21 @@ func (d *Driver) Adopt(_ context.Context, config vmm.Config) (vmm.Instance, erro
 		return nil, vmm.ErrNotRunning
 	}
 	i := d.newInstance(config, saved)
-	config.Disks.SetConnectionCheck(i.isConnectionInert)
+	d.update(func() {
+		for index := range i.servedDisks {
+			i.servedDisks[index] = config.HasKeptDisks
+		}
+		i.pid, i.isHandedOver = pid, saved.IsHandedOver
+	})
+	if !saved.IsLaunching {
+		i.startHolder()
+	}
 	if err := i.publishSockets(); err != nil {
 		i.cancel()
 		return nil, errors.Join(err, pidfd.Close())
 	}
-	d.update(func() { d.instances[config.Directory], i.pid, i.mayBePaused = i, pid, true })
+	d.update(func() { d.instances[config.Directory], i.mayBePaused = i, true })
+	go i.adoptConnections()
 	go i.watchProcess(pidfd)
 	if saved.IsIncoming && !saved.HasStarted {
 		go i.watchIncoming()
@@ -206,7 +213,7 @@ func (d *Driver) Destroy(directory string) error {
 	if destroyed != nil {
 		destroyed.waitForConfirmation()
 	}
-	if err := errors.Join(process.SignalRecorded(getPIDPath(directory), unix.SIGKILL), killSocketHolder(directory)); err != nil {
+	if err := errors.Join(process.SignalRecorded(getPIDPath(directory), unix.SIGKILL), killOldSocketHolder(directory)); err != nil {
 		return err
 	}
 	return removeSockets(directory)
@@ -225,10 +232,10 @@ func removeSockets(directory string) error {
 	}
 	var errs []error
 	for link, socket := range saved.SocketsByLink {
-		if target, _ := os.Readlink(link); target == socket {
+		if target, _ := os.Readlink(link); target == socket || target == socketholder.GetHolderPath(socket) {
 			errs = append(errs, os.RemoveAll(link))
 		}
-		errs = append(errs, os.RemoveAll(socket))
+		errs = append(errs, os.RemoveAll(socket), os.RemoveAll(socketholder.GetHolderPath(socket)))
 	}
 	return errors.Join(errs...)
 }

@@ -22,6 +22,8 @@ const (
 	// stepAwaitProcess is answered at the hook "started", and stepStart, which ends that hook, at the lease request.
 	stepAwaitProcess
 	stepStart
+	// stepEnableAutostart needs loadReport.CanEnableAutostart, and is answered at once.
+	stepEnableAutostart
 )
 
 const (
@@ -30,12 +32,18 @@ const (
 	// After the grant, the domain's state is polled at an interval that grows from firstStepInterval to arrivalInterval.
 	arrivalInterval   = 20 * time.Millisecond
 	firstStepInterval = time.Millisecond
+	// sourceErrorTimeout is how long a destination that libvirt has failed to start leaves the report to the source.
+	sourceErrorTimeout = 2 * time.Second
 )
 
 // loadReport is the destination's progress.
 type loadReport struct {
 	URI                  string `json:",omitempty"`
 	HasProcess, IsLoaded bool
+	// HasEnded is true once libvirt has given up the domain.
+	HasEnded bool
+	// CanEnableAutostart is false in release 0.4.0.
+	CanEnableAutostart bool
 }
 
 // isLoaded needs the mutex. It reports whether libvirt has found the migration complete on both hosts.
@@ -45,7 +53,7 @@ func (i *instance) isLoaded() bool {
 
 // LoadChunk implements vmm.Migrator.
 func (i *instance) LoadChunk(chunk []byte) (err error) {
-	if len(chunk) != 1 || step(chunk[0]) < stepDescribe || step(chunk[0]) > stepStart {
+	if len(chunk) != 1 || step(chunk[0]) < stepDescribe || step(chunk[0]) > stepEnableAutostart {
 		return fmt.Errorf("the source has sent the unknown step %.8x", chunk)
 	}
 	d, isDone := i.driver, func() bool { return true }
@@ -56,7 +64,10 @@ func (i *instance) LoadChunk(chunk []byte) (err error) {
 				err = errors.New("libvirt has given up the migration")
 			}
 		})
+	case stepEnableAutostart:
+		d.update(func() { i.saved.NeedsAutostart = true }) // The hook "prepare" saves it.
 	case stepAwaitProcess:
+		d.read(func() { err = i.checkClaim() })
 		isDone = func() bool { return i.hasProcess }
 	case stepStart:
 		d.update(func() { i.mayReceive = i.hasProcess })
@@ -68,10 +79,22 @@ func (i *instance) LoadChunk(chunk []byte) (err error) {
 	return err
 }
 
+// checkClaim needs the mutex.
+func (i *instance) checkClaim() error {
+	if i.claimDeadline.IsZero() {
+		i.claimDeadline = time.Now().Add(startTimeout)
+	} else if !i.isClaimed() && time.Now().After(i.claimDeadline) {
+		return fmt.Errorf("libvirt has not called the hook for the domain within %s; run 'drainless libvirt check' on the destination", startTimeout)
+	}
+	return nil
+}
+
 // GetLoadReport implements vmm.Migrator.
 func (i *instance) GetLoadReport() []byte {
-	report := loadReport{URI: i.driver.config.URI}
-	i.driver.read(func() { report.HasProcess, report.IsLoaded = i.hasProcess, i.isLoaded() })
+	report := loadReport{URI: i.driver.config.URI, CanEnableAutostart: true}
+	i.driver.read(func() {
+		report.HasProcess, report.IsLoaded, report.HasEnded = i.hasProcess, i.isLoaded(), i.endReason != ""
+	})
 	encoded, _ := json.Marshal(report) // It has only a string and booleans.
 	return encoded
 }

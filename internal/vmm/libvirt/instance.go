@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/libvirt/daemon"
 	"drainless/internal/vmm/process"
+	"drainless/internal/vmm/socketholder"
 )
 
 // reasonMigrated is the reason of the hook "release" on the source of a finished migration.
@@ -44,24 +46,39 @@ type instance struct {
 	hasProcessExited, hasExited bool
 	// hasProcess and mayReceive are the progress of an incoming migration.
 	hasProcess, mayReceive bool
+	// claimDeadline is zero until the first stepAwaitProcess.
+	claimDeadline time.Time
 	// isMigrating is true from PrepareMigration until EndMigration, and isHandedOver from the pause until a Resume.
 	isMigrating, isHandedOver bool
 	// mayHaveJob is set once the attempt's migration has begun in libvirt.
 	mayHaveJob bool
 	// releaseCount counts the calls of releaseLease in progress, and mayBePaused wakes watchPauses.
-	releaseCount                    int
-	mayBePaused, hasInertConnection bool
+	releaseCount int
+	mayBePaused  bool
+	// stopCount counts all calls of releaseLease, and stopCountAtAttempt those before the latest PrepareMigration.
+	stopCount, stopCountAtAttempt uint64
+	// hasBypassedLease is set if QEMU resumes without a lease while isHandedOver.
+	hasBypassedLease bool
+	// holder is nil until the hook "started", and while it is replaced.
+	holder *socketholder.Client
+	// servedDisks is true for a disk whose latest connection the agent has admitted and not ended.
+	servedDisks []bool
+	// refusal is why the hook has refused the domain, or nil.
+	refusal error
+	// senderCheck asks libvirt whether it sends the domain in the current attempt, and may be nil.
+	senderCheck *migrationJob
 	// job is the migration that this agent has requested of libvirt, or nil.
 	job *migrationJob
 }
 
 func (d *Driver) newInstance(config vmm.Config, saved savedState) *instance {
 	i := &instance{
-		driver: d, config: config, saved: saved, onTaps: func() {},
+		driver: d, config: config, saved: saved, onTaps: func() {}, servedDisks: make([]bool, len(config.Spec.Disks)),
 		maintenanceRequests: make(chan struct{}, 1), exited: make(chan struct{}),
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
 	config.Disks.EnableSaves(i.rejectImage)
+	config.Disks.SetConnectionGuard(i)
 	go i.runMaintenance()
 	go i.watchPauses()
 	return i
@@ -70,18 +87,6 @@ func (d *Driver) newInstance(config vmm.Config, saved savedState) *instance {
 func (i *instance) isClaimed() bool { return i.saved.UUID != uuid.Nil }
 
 func (i *instance) isUsable() bool { return !i.isDestroyed && !i.hasExited }
-
-// publishSockets points the paths in the domain's XML at this instance.
-func (i *instance) publishSockets() error {
-	for link, socket := range i.saved.SocketsByLink {
-		temporaryPath := link + ".new"
-		// The mode of the directory restricts the access to QEMU's group.
-		if err := errors.Join(os.Chmod(socket, 0o666), os.RemoveAll(temporaryPath), os.Symlink(socket, temporaryPath), os.Rename(temporaryPath, link)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 func (i *instance) useDomain(ctx context.Context, use func(*golibvirt.Libvirt, golibvirt.Domain) error) error {
 	var domain golibvirt.Domain
@@ -112,8 +117,17 @@ func (i *instance) markExited(reason string) {
 	if !i.hasExited {
 		i.hasExited, i.endReason = true, reason
 		i.saved.Gate.Destroy()
-		close(i.exited)
+		if i.awaitsSourceError() {
+			time.AfterFunc(sourceErrorTimeout, func() { close(i.exited) })
+		} else {
+			close(i.exited)
+		}
 	}
+}
+
+// awaitsSourceError needs the mutex. If libvirt cannot start the destination of a drain, only the source learns why.
+func (i *instance) awaitsSourceError() bool {
+	return i.config.IsIncoming && i.start == nil && !i.mayReceive && i.refusal == nil && !i.isDestroyed
 }
 
 // Exited implements vmm.Process.
@@ -124,7 +138,7 @@ func (i *instance) GetExitCause() (state apiv1.GuestState, cause error) {
 	i.driver.mutex.Lock()
 	defer i.driver.mutex.Unlock()
 	saved, reason := &i.saved, i.endReason
-	cause = fmt.Errorf("libvirt has ended the domain with the reason %.100q", reason)
+	cause = cmp.Or(i.refusal, fmt.Errorf("libvirt has ended the domain with the reason %.100q", reason))
 	switch {
 	case i.isImageOutdated:
 		return state, errOutdatedImage
@@ -142,7 +156,10 @@ func (i *instance) GetExitCause() (state apiv1.GuestState, cause error) {
 func (i *instance) Resume(ctx context.Context) (err error) {
 	i.driver.update(func() {
 		i.saved.Gate.Open()
-		i.isHandedOver = false
+		if i.isHandedOver, i.hasBypassedLease = false, false; i.saved.IsHandedOver {
+			i.saved.IsHandedOver = false
+			_ = i.saveState() // The next agent's Resume repeats it.
+		}
 	})
 	waitErr := i.driver.waitUntil(ctx, func() bool {
 		isArriving := i.saved.IsIncoming && !i.saved.HasStarted

@@ -29,7 +29,8 @@ func (i *instance) runMaintenance() {
 			return
 		}
 		i.repeatCall(i.replaceImageID)
-		i.repeatCall(resumeStrandedDomain)
+		i.repeatCall(i.enableAutostart)
+		i.repeatCall(i.resumeStrandedDomain)
 	}
 }
 
@@ -42,9 +43,32 @@ func (i *instance) repeatCall(call func(*golibvirt.Libvirt, golibvirt.Domain) er
 	}
 }
 
+// enableAutostart follows the arrival, with which the domain becomes persistent.
+func (i *instance) enableAutostart(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+	var isNeeded bool
+	if i.driver.read(func() { isNeeded = i.saved.NeedsAutostart && i.saved.HasStarted }); !isNeeded {
+		return nil
+	}
+	isPersistent, err := client.DomainIsPersistent(domain)
+	if err == nil && isPersistent != 0 {
+		err = client.DomainSetAutostart(domain, 1)
+	}
+	if err == nil {
+		i.driver.update(func() {
+			i.saved.NeedsAutostart = false
+			err = i.saveState()
+		})
+	}
+	return err
+}
+
 // resumeStrandedDomain resumes a source that libvirt has left paused, because it does not know
 // how the migration has ended or was denied the lease. A domain that an operator has paused stays so.
-func resumeStrandedDomain(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+func (i *instance) resumeStrandedDomain(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+	var hasRun bool
+	if i.driver.read(func() { hasRun = i.saved.Gate.HasGranted }); !hasRun {
+		return nil // A restore that stays paused has the reason of a migration too.
+	}
 	if jobType, _, err := client.DomainGetJobStats(domain, 0); err != nil {
 		return err
 	} else if golibvirt.DomainJobType(jobType) != golibvirt.DomainJobNone {

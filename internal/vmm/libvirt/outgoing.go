@@ -16,6 +16,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/libvirt/domainxml"
 )
 
 const (
@@ -24,9 +25,12 @@ const (
 	// downtimeDivisor leaves the rest of the pause to the devices and to libvirt's own calls.
 	downtimeDivisor = 8
 	abortTimeout    = 5 * time.Second
+	tapsTimeout     = time.Second
 )
 
-// migrationJob is a peer-to-peer migration.
+var errOtherSender = errors.New("the destination is receiving a domain that this host does not send")
+
+// migrationJob is a call to libvirt in the background, such as a peer-to-peer migration.
 type migrationJob struct {
 	// done is closed once err is set.
 	done chan struct{}
@@ -36,12 +40,16 @@ type migrationJob struct {
 // PrepareMigration implements vmm.TapOwner.
 func (i *instance) PrepareMigration(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions) error {
 	i.driver.update(func() {
-		i.isMigrating = true
+		i.isMigrating, i.stopCountAtAttempt, i.senderCheck = true, i.stopCount, nil
 		i.saved.Gate.BeginMigration()
 	})
 	if err := i.checkRunning(ctx); err != nil {
 		return err
 	}
+	if err := i.waitForDisks(ctx); err != nil {
+		return err
+	}
+	i.refreshTaps(ctx)
 	isStartedByLibvirt, firstStep := options.Command.Options.GetIsStartedByLibvirt(), stepDescribe
 	if isStartedByLibvirt {
 		firstStep = stepExpectHook
@@ -62,28 +70,100 @@ func (i *instance) PrepareMigration(ctx context.Context, stream vmm.Stream, opti
 		if err := CheckURI(report.URI); err != nil {
 			return handoff.AttributeError(handoff.SideDestination, err)
 		}
-		job := &migrationJob{done: make(chan struct{})}
+		if err := i.sendAutostart(ctx, stream, report); err != nil {
+			return err
+		}
+		uri := report.URI
+		job := i.startJob(i.ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+			return performMigration(client, domain, uri, options)
+		})
 		i.driver.update(func() { i.job = job })
-		go func(uri string) {
-			defer close(job.done)
-			job.err = i.useDomain(i.ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
-				return performMigration(client, domain, uri, options)
-			})
-		}(report.URI)
 	}
 	for !report.HasProcess {
 		var err error
 		if report, err = i.sendStep(stream, stepAwaitProcess); err != nil {
-			return err
+			return attributeStartError(stream, err)
 		}
 	}
-	return i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+	// The destination's hook does not wait for this call. It needs a worker of libvirtd, and each may be in a migration that waits for a hook.
+	senderCheck := i.startJob(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
 		isSending, err := isSendingDomain(client, domain)
 		if err == nil && !isSending {
-			return errors.New("the destination is receiving a domain that this host does not send")
+			return errOtherSender
 		}
 		return err
 	})
+	i.driver.update(func() { i.senderCheck = senderCheck })
+	return nil
+}
+
+func (i *instance) startJob(ctx context.Context, call func(*golibvirt.Libvirt, golibvirt.Domain) error) *migrationJob {
+	job := &migrationJob{done: make(chan struct{})}
+	go func() {
+		defer close(job.done)
+		job.err = i.useDomain(ctx, call)
+	}()
+	return job
+}
+
+// getResult accepts a nil job, which is not done.
+func (j *migrationJob) getResult() (isDone bool, err error) {
+	if j != nil {
+		select {
+		case <-j.done:
+			return true, j.err
+		default:
+		}
+	}
+	return false, nil
+}
+
+// checkSender needs the mutex. The destination has a complete guest, which is this one only if this QEMU has sent it, and so has stopped.
+func (i *instance) checkSender() error {
+	if isDone, err := i.senderCheck.getResult(); isDone || i.stopCount > i.stopCountAtAttempt {
+		return err
+	}
+	return errOtherSender
+}
+
+// refreshTaps keeps the earlier taps unless libvirtd answers soon, since a hook may be waiting.
+func (i *instance) refreshTaps(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, tapsTimeout)
+	defer cancel()
+	_ = i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+		text, err := client.DomainGetXMLDesc(domain, 0)
+		if err != nil {
+			return err
+		}
+		current, err := domainxml.Parse(text)
+		if err != nil {
+			return err
+		}
+		var onTaps func()
+		i.driver.update(func() {
+			if taps := current.ListTaps(); !slices.Equal(taps, i.saved.Taps) {
+				i.saved.Taps, onTaps = taps, i.onTaps
+				err = i.saveState()
+			}
+		})
+		if onTaps != nil {
+			onTaps()
+		}
+		return err
+	})
+}
+
+// sendAutostart passes on the one setting of a definition that libvirt does not migrate.
+func (i *instance) sendAutostart(ctx context.Context, stream vmm.Stream, report loadReport) error {
+	var autostart int32
+	err := i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) (err error) {
+		autostart, err = client.DomainGetAutostart(domain)
+		return err
+	})
+	if err == nil && autostart != 0 && report.CanEnableAutostart {
+		_, err = i.sendStep(stream, stepEnableAutostart)
+	}
+	return err
 }
 
 // checkRunning refuses a paused domain. libvirt would end its source without a lease request, so a failed handoff would lose it.
@@ -125,17 +205,28 @@ func performMigration(client *golibvirt.Libvirt, domain golibvirt.Domain, uri st
 
 // sendStep fails once libvirt has given up the migration on this host.
 func (i *instance) sendStep(stream vmm.Stream, next step) (report loadReport, err error) {
-	var job *migrationJob
-	if i.driver.read(func() { job, err = i.job, i.saved.Gate.CheckMigration() }); job != nil {
-		select {
-		case <-job.done:
-			err = cmp.Or(job.err, err)
-		default:
-		}
-	}
+	i.driver.read(func() {
+		_, jobErr := i.job.getResult()
+		_, senderErr := i.senderCheck.getResult()
+		err = cmp.Or(jobErr, i.saved.Gate.CheckMigration(), senderErr)
+	})
 	if err != nil {
 		return report, attributeToNeitherHost(err)
 	}
+	return exchangeStep(stream, next)
+}
+
+// attributeStartError attributes an error of libvirt to the destination if that has given up the domain.
+func attributeStartError(stream vmm.Stream, err error) error {
+	if failure, isOfLibvirt := errors.AsType[*handoff.AttemptError](err); isOfLibvirt && failure.Side == apiv1.FailureSide_FAILURE_SIDE_UNSPECIFIED {
+		if report, _ := exchangeStep(stream, stepDescribe); report.HasEnded { // Without a report, the side is unknown.
+			return handoff.AttributeError(handoff.SideDestination, failure.Err)
+		}
+	}
+	return err
+}
+
+func exchangeStep(stream vmm.Stream, next step) (report loadReport, err error) {
 	if err := stream.SendChunk([]byte{byte(next)}); err != nil {
 		return report, err
 	}
@@ -162,8 +253,10 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, _ vmm.Migrati
 	}
 	stopWatching()
 	i.driver.update(func() {
-		err = i.saved.Gate.CloseForHandoff()
-		i.isHandedOver = err == nil
+		if err = i.checkSender(); err == nil {
+			err = i.saved.Gate.CloseForHandoff()
+		}
+		i.isHandedOver, i.mayBePaused = err == nil, true
 	})
 	if err != nil {
 		return attributeToNeitherHost(err)
@@ -231,7 +324,9 @@ func isSendingDomain(client *golibvirt.Libvirt, domain golibvirt.Domain) (bool, 
 func (i *instance) waitForConfirmation() {
 	ctx, cancel := context.WithTimeout(i.ctx, confirmationTimeout)
 	defer cancel()
-	_ = i.driver.waitUntil(ctx, func() bool { return !i.isHandedOver || i.hasProcessExited || i.saved.Gate.HasRequest() }) // The kill follows either way.
+	_ = i.driver.waitUntil(ctx, func() bool {
+		return !i.isHandedOver || i.hasProcessExited || i.saved.Gate.HasRequest() || i.hasBypassedLease
+	}) // The kill follows either way.
 }
 
 // attributeToNeitherHost is for libvirt's failures, whose cause may be on either host.

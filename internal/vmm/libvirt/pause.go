@@ -6,7 +6,6 @@ import (
 	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
-	"golang.org/x/sys/unix"
 
 	"drainless/internal/platform/clock"
 )
@@ -14,47 +13,26 @@ import (
 // libvirt can save a paused domain at any time, without a hook. So its disks must be stopped and connected.
 //
 // A paused QEMU that reconnects starts its disks, and does not stop them for a save. It would save the rings'
-// old positions beside their new contents, and could not load that image. So such a connection is inert: it
-// starts no device, and the agent closes it when the domain resumes. QEMU then reconnects within a second.
+// old positions beside their new contents, and could not load that image. So such a connection is inert: the
+// socket holder serves it, and closes it when the domain resumes. QEMU then reconnects within a second.
 
-const (
-	// stateTimeout bounds how long QEMU's main loop waits for libvirt's answer at a reconnect.
-	stateTimeout          = 2 * time.Second
-	handshakePollInterval = 10 * time.Millisecond
-)
+const handshakePollInterval = 10 * time.Millisecond
 
 // isPausedByLease needs the mutex. libvirt answers no call about a domain while it waits for the lease server.
 func (i *instance) isPausedByLease() bool {
-	return !i.saved.Gate.HasGranted || i.saved.Gate.HasRequest() || i.releaseCount > 0
+	return !i.saved.Gate.HasGranted || i.saved.Gate.HasRequest() || i.releaseCount > 0 || i.isHandedOver
 }
 
-// isConnectionInert runs while QEMU waits for its first reply. A guest that may be running is not kept waiting for libvirtd.
-func (i *instance) isConnectionInert() (isInert bool) {
-	if i.driver.read(func() { isInert = i.isPausedByLease() }); !isInert {
-		ctx, cancel := context.WithTimeout(i.ctx, stateTimeout)
-		defer cancel()
-		_ = i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) (err error) { // watchPauses asks again.
-			isInert, err = isDomainPaused(client, domain)
-			return err
-		})
-	}
-	i.driver.update(func() {
-		isInert = isInert || i.isPausedByLease()
-		i.hasInertConnection, i.mayBePaused = i.hasInertConnection || isInert, true
-	})
-	return isInert
-}
-
-// releaseLease follows each stop of the vCPUs, and precedes the copy of a save that has caused it.
+// releaseLease follows each stop of the vCPUs, and precedes the copy of a save or migration that has caused it.
 func (d *Driver) releaseLease(ctx context.Context, vmID uint64, pid int) error {
 	ctx, cancel := context.WithTimeout(ctx, leaseTimeout)
 	defer cancel()
 	var i *instance
-	var isMigrating bool
 	if err := d.waitUntil(ctx, func() bool {
 		if i = d.findByProcess(vmID, pid); i != nil {
-			isMigrating = i.mayHaveJob
 			i.releaseCount++
+			i.stopCount++
+			i.beginPause()
 		}
 		return i != nil
 	}); err != nil {
@@ -62,38 +40,54 @@ func (d *Driver) releaseLease(ctx context.Context, vmID uint64, pid int) error {
 	}
 	defer d.update(func() {
 		i.releaseCount--
-		i.mayBePaused = i.mayBePaused || !isMigrating
+		i.mayBePaused = true
 	})
-	if isMigrating || i.hasSocketHolder() {
-		return nil
-	}
-	for i.config.HasMissedDisconnect != nil && i.config.HasMissedDisconnect() {
+	for !i.isReadyForSave() {
 		if err := cmp.Or(i.ctx.Err(), clock.Sleep(ctx, handshakePollInterval)); err != nil {
 			return err
 		}
 	}
-	return i.startSocketHolder()
+	return nil
 }
 
-// endPause precedes a start of the vCPUs, or follows one that QEMU has made by itself.
-func (i *instance) endPause() error {
-	var hasInertConnection bool
-	if i.driver.read(func() { hasInertConnection, i.hasInertConnection = i.hasInertConnection, false }); hasInertConnection {
+// isReadyForSave makes no call in the usual case, which is in the pause of a migration.
+func (i *instance) isReadyForSave() bool {
+	var hasEnded, mayHaveJob bool
+	i.driver.read(func() {
+		hasEnded, mayHaveJob = i.hasProcessExited || i.isDestroyed || i.saved.IsLaunching, i.mayHaveJob
+	})
+	switch {
+	case hasEnded:
+		return true
+	case !mayHaveJob && i.config.Disks.CheckStopped() != nil: // After a failed migration, QEMU starts the devices by itself.
 		i.disconnectDisks()
+		return false
+	case !i.config.Disks.HasMissedDisconnect():
+		return true
 	}
-	return killSocketHolder(i.config.Directory)
+	return i.getHolderStatus().ConnectionCount >= len(i.config.Spec.Disks)
 }
 
-func (i *instance) disconnectDisks() {
-	for _, socket := range i.config.DuplicateDiskSockets() {
-		_ = unix.Shutdown(int(socket.Fd()), unix.SHUT_RDWR) // It fails only if the connection has ended.
-		socket.Close()
+// beginPause needs the mutex.
+func (i *instance) beginPause() {
+	if i.holder != nil {
+		i.holder.Pause()
+	}
+}
+
+// endPause needs the mutex. It precedes a start of the vCPUs, or follows one that QEMU has made by itself.
+func (i *instance) endPause() {
+	if i.holder != nil {
+		i.holder.Resume()
 	}
 }
 
 // watchPauses corrects what was decided without libvirt's answer, or with one that was about to change.
 func (i *instance) watchPauses() {
 	for i.driver.waitUntil(i.ctx, func() (mayBePaused bool) {
+		if i.saved.IsIncoming && !i.saved.HasStarted {
+			return false // The calls would occupy libvirtd's workers while it waits for a hook or the lease.
+		}
 		mayBePaused, i.mayBePaused = i.mayBePaused, false
 		return mayBePaused
 	}) == nil {
@@ -106,15 +100,27 @@ func (i *instance) watchPauses() {
 func (i *instance) waitForResume(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
 	// A resume starts the devices before libvirt reports it, so one sample of a running device proves nothing.
 	for hadRunningDevice := false; ; {
-		isPaused, err := isDomainPaused(client, domain)
-		hasRunningDevice := i.config.Disks.CheckStopped() != nil
+		var stopCount uint64
+		var wasHandedOver bool
+		i.driver.read(func() { stopCount, wasHandedOver = i.stopCount, i.isHandedOver })
+		rawState, reason, err := client.DomainGetState(domain, 0)
+		state, hasRunningDevice := golibvirt.DomainState(rawState), i.config.Disks.CheckStopped() != nil
 		switch {
 		case err != nil:
 			return err
-		case !isPaused:
-			return i.endPause()
+		case wasHandedOver:
+			if err := i.guardReleasedSource(client, domain, state); err != nil {
+				return err
+			}
+		case state != golibvirt.DomainPaused:
+			i.endPauseUnlessStopped(stopCount)
+			return nil
 		case hadRunningDevice && hasRunningDevice:
 			i.disconnectDisks()
+		case golibvirt.DomainPausedReason(reason) == golibvirt.DomainPausedAPIError:
+			i.requestMaintenance() // The lease server was down at a resume.
+		default:
+			i.driver.read(i.beginPause)
 		}
 		if hadRunningDevice = hasRunningDevice; clock.Sleep(i.ctx, maintenanceInterval) != nil {
 			return i.ctx.Err()
@@ -122,7 +128,11 @@ func (i *instance) waitForResume(client *golibvirt.Libvirt, domain golibvirt.Dom
 	}
 }
 
-func isDomainPaused(client *golibvirt.Libvirt, domain golibvirt.Domain) (bool, error) {
-	state, _, err := client.DomainGetState(domain, 0)
-	return golibvirt.DomainState(state) == golibvirt.DomainPaused, err
+// endPauseUnlessStopped takes the stopCount from before the domain was seen to run.
+func (i *instance) endPauseUnlessStopped(stopCount uint64) {
+	i.driver.read(func() {
+		if i.stopCount == stopCount && !i.isPausedByLease() {
+			i.endPause()
+		}
+	})
 }

@@ -108,8 +108,9 @@ func (d *Driver) acquireLease(ctx context.Context, vmID uint64, pid int) error {
 	}) != nil {
 		return errNoRight
 	}
-	if err == nil && i.endPause() != nil {
-		d.update(func() { i.mayBePaused = true })
+	if err == nil {
+		d.read(i.endPause)
+		_ = killOldSocketHolder(i.config.Directory) // It also ends at QEMU's next message.
 	}
 	return err
 }
@@ -155,6 +156,7 @@ func (i *instance) checkProcess() error {
 func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err error) {
 	var i *instance
 	var onTaps func()
+	var wasLaunching bool
 	d.update(func() {
 		switch i = d.findByUUID(domain.UUID); {
 		case i == nil:
@@ -162,6 +164,7 @@ func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err
 		case i.pid == 0:
 			err = errors.New("libvirt has not registered the domain with the lease server, so it could run on two hosts; run 'drainless libvirt check'")
 		default:
+			wasLaunching, i.saved.IsLaunching = i.saved.IsLaunching, false
 			if i.saved.Taps = domain.ListTaps(); !i.saved.Gate.HasGranted {
 				i.saved.ImageID = i.saved.RestoredImageID // The monitor could boot this paused guest without a lease.
 			}
@@ -170,6 +173,9 @@ func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err
 	})
 	if err != nil {
 		return err
+	}
+	if wasLaunching {
+		i.startHolder()
 	}
 	if onTaps(); !i.config.IsIncoming {
 		return nil
@@ -190,8 +196,10 @@ func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err
 // releaseDomain returns once the copy has ended, so that the next start finds the VM stopped, and a saved image outlasts a reboot.
 func (d *Driver) releaseDomain(ctx context.Context, domain *domainxml.Domain, reason string) {
 	var i *instance
+	var awaitsSourceError bool
 	d.update(func() {
 		if i = d.findByUUID(domain.UUID); i != nil {
+			awaitsSourceError = i.awaitsSourceError()
 			if i.endReason = cmp.Or(reason, "unknown"); i.pid == 0 {
 				i.markExited(i.endReason)
 			}
@@ -200,7 +208,7 @@ func (d *Driver) releaseDomain(ctx context.Context, domain *domainxml.Domain, re
 			}
 		}
 	})
-	if i == nil || reason == reasonMigrated {
+	if i == nil || reason == reasonMigrated || awaitsSourceError {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)

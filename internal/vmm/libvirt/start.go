@@ -68,6 +68,7 @@ func (d *Driver) prepareDomain(ctx context.Context, domain *domainxml.Domain) er
 		delete(d.starts, domain.VMID)
 		for _, other := range d.instances {
 			if err != nil && (other == i || other.start == start && !other.isClaimed()) {
+				other.refusal = err
 				other.markExited("failed")
 			}
 		}

@@ -26,6 +26,12 @@ type savedState struct {
 	Name       string
 	IsIncoming bool
 	Gate       gate.Gate
+	// IsLaunching is true until the hook "started".
+	IsLaunching bool
+	// IsHandedOver follows instance.isHandedOver after the pause.
+	IsHandedOver bool
+	// NeedsAutostart is true from stepEnableAutostart until libvirt has the setting.
+	NeedsAutostart bool
 	// HasStarted is set once libvirt has finished the incoming migration.
 	HasStarted bool
 	// ImageID is in the domain's metadata, and is zero unless an image that libvirt saves now would have it.

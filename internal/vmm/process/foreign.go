@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,4 +27,19 @@ func OpenRecorded(path string) (pid int, process *os.File, err error) {
 	}
 	process, err = WrapPidfd(pidfd)
 	return pid, process, err
+}
+
+// ReadLivePID returns the pid in the pid file of another program, or zero if no such process runs.
+func ReadLivePID(path string) int {
+	contents, _ := os.ReadFile(path) // An unreadable file names no process.
+	pid, _ := strconv.Atoi(strings.TrimSpace(string(contents)))
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(pidfd)
+	if HasExited(uintptr(pidfd)) {
+		return 0
+	}
+	return pid
 }

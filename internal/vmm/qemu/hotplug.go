@@ -10,6 +10,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/socketholder"
 )
 
 // The root bus takes no device while the guest runs, so further disks are on one PCI bridge, with ACPI hot-plug.
@@ -102,11 +103,17 @@ func (i *instance) RemoveDisk(ctx context.Context, spec *apiv1.VmSpec, index int
 	for deadline := time.Now().Add(ejectTimeout); time.Now().Before(deadline); {
 		hasSocket, hasDevice, err := i.findDisk(ctx, id)
 		switch {
-		case err != nil || !hasSocket:
+		case err != nil:
 			return err
+		case !hasSocket:
+			i.stopRemovalHolder(id)
+			return nil
 		case !hasDevice:
 			err = i.qmp.execute(ctx, "chardev-remove", object{"id": id}, nil)
 		case !hasAsked:
+			if err := i.startRemovalHolder(ctx, id); err != nil {
+				return err
+			}
 			hasAsked, err = true, i.qmp.execute(ctx, "device_del", object{"id": id}, nil)
 		}
 		// QEMU refuses a repeated request, and a socket whose device it has yet to free.
@@ -118,4 +125,26 @@ func (i *instance) RemoveDisk(ctx context.Context, spec *apiv1.VmSpec, index int
 		}
 	}
 	return vmm.ErrDiskInUse
+}
+
+// startRemovalHolder precedes a request that QEMU keeps until the guest answers or resets.
+func (i *instance) startRemovalHolder(ctx context.Context, id string) error {
+	if _, exists := i.removalHolders.Load(id); exists || i.duplicateDiskSockets == nil {
+		return nil
+	}
+	sockets := i.duplicateDiskSockets()
+	for _, socket := range sockets {
+		defer socket.Close()
+	}
+	stop, err := socketholder.HoldUntilRemoval(ctx, sockets)
+	if err == nil {
+		i.removalHolders.Store(id, stop)
+	}
+	return err
+}
+
+func (i *instance) stopRemovalHolder(id any) {
+	if stop, exists := i.removalHolders.LoadAndDelete(id); exists {
+		stop.(func())()
+	}
 }

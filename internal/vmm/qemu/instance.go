@@ -61,6 +61,8 @@ type instance struct {
 	hasKeptDisks bool
 	// duplicateDiskSockets is that of vmm.Config, or nil.
 	duplicateDiskSockets func() []*os.File
+	// removalHolders maps the id of a disk whose removal is pending to the function that stops its socket holder.
+	removalHolders sync.Map
 	// cancelledPauseTime is the start of a pause that the adoption has ended, or zero.
 	cancelledPauseTime time.Time
 	// serial is nil for a QEMU of release 58714f6, and variables without UEFI.
@@ -478,6 +480,9 @@ func (i *instance) Shutdown(ctx context.Context) error {
 }
 
 func (i *instance) Close() error {
+	for id := range i.removalHolders.Range {
+		i.stopRemovalHolder(id)
+	}
 	err := errors.Join(i.qmp.socket.Close(), i.output.fifo.Close(), i.variables.Close())
 	if i.serial != nil {
 		err = errors.Join(err, i.serial.output.Close())

@@ -1,11 +1,9 @@
 # QEMU 11.1 crashes when it saves a disconnected disk
 
-**Open** for one case, as `save-without-agent`. A tester (a model) found it by killing the agent during `virsh managedsave`.
+A tester (a model) found it by killing the agent during `virsh managedsave`.
 
 **Cause.** In 11.1, `vhost_user_blk_inflight_needed` follows a pointer that the disconnect has cleared. 11.0 reads a zeroed field there, and QEMU's commit c2f4030c42, which is in 11.2, removed the access.
 
-**What is covered.** An agent that dies after the guest has stopped leaves a process that holds the connections. One that is down at the stop is awaited for 20 s. [The decision](../../decisions/libvirt.md#saved-images) has both.
+**Fix.** At first, a process held the connections from the guest's stop on, and an agent that was down at the stop was awaited for 20 s. libvirt calls no hook before a save, and ignores a failed release of the lease, so the save cannot be refused. Now each domain has a [socket holder](../../decisions/socket-holder.md) for its lifetime, to which QEMU reconnects while the agent is down.
 
-**What is left.** The agent is down at the stop and does not return in time, or a suspended domain is saved before QEMU has reconnected. libvirt calls no hook before a save, and ignores a failed release of the lease. A longer wait would hold the domain's lock, which blocks `virsh list` too.
-
-**Test.** `TestASaveWithoutAnAgent`. It passes on QEMU 10.0.
+**Test.** `TestASaveWithoutAnAgent`, which was expected to fail on QEMU 11.1.

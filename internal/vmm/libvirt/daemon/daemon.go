@@ -4,6 +4,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 
@@ -17,6 +18,9 @@ const (
 	minLibvirtVersion = 10_005_000
 	minQEMUVersion    = 9_001_000
 )
+
+// ErrOldVersion marks a libvirt or QEMU that is too old.
+var ErrOldVersion = errors.New("unsupported version")
 
 // Use runs use with a connection of its own, so that a domain that blocks delays no other. The end of ctx ends every call.
 func Use(ctx context.Context, use func(*libvirt.Libvirt) error) error {
@@ -45,7 +49,7 @@ func CheckVersions(ctx context.Context) error {
 		if err := cmp.Or(libvirtErr, qemuErr); err != nil || libvirtVersion >= minLibvirtVersion && qemuVersion >= minQEMUVersion {
 			return err
 		}
-		return fmt.Errorf("the host has version %s with QEMU %s, expected at least %s with QEMU %s",
+		return fmt.Errorf("%w: the host has %s with QEMU %s, expected at least %s with QEMU %s", ErrOldVersion,
 			formatVersion(libvirtVersion), formatVersion(qemuVersion), formatVersion(minLibvirtVersion), formatVersion(minQEMUVersion))
 	})
 }

@@ -15,6 +15,9 @@ import (
 // StateDirectory has NAME.pid for each QEMU domain that has a process.
 const StateDirectory = "/run/libvirt/qemu"
 
+// PIDPath is the pid file of the daemon that runs the QEMU domains.
+const PIDPath = StateDirectory + "/driver.pid"
+
 // ListDomains returns the sorted names of the domains in stateDirectory that have a process.
 // It needs no daemon, since the domains outlive that.
 func ListDomains(stateDirectory string) (names []string, err error) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -32,11 +33,17 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 	if err := xml.Unmarshal([]byte(domainXML), &identity); err != nil {
 		return fmt.Errorf("parse the domain's XML: %w", err)
 	}
+	if operation == Prepare && strings.HasPrefix(identity.Name, daemon.ProbeNamePrefix) {
+		return daemon.ErrProbe
+	}
 	markerPath := getMarkerPath(socketPath, identity.UUID)
 	if operation == Prepare || operation == Release {
 		_ = os.Remove(markerPath) // Most domains have none.
 	}
 	if _, err := domainxml.Parse(domainXML); errors.Is(err, domainxml.ErrNoVM) {
+		if operation == Prepare || operation == Started {
+			return checkRebootMark(ctx, socketPath)
+		}
 		return nil
 	} else if err != nil {
 		return err

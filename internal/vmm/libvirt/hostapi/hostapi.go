@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"drainless/internal/platform/clock"
+	"drainless/internal/platform/testhook"
 	"drainless/internal/vmm/libvirt/domainxml"
 )
 
@@ -105,8 +106,10 @@ func ServeConnection(conn net.Conn, handle func(context.Context, Request) error)
 		cancel()
 	}()
 	var answer reply
+	testhook.ReachCrashPoint("libvirt." + string(request.Operation))
 	if err := handle(ctx, request); err != nil {
 		answer.Error = err.Error()
 	}
+	testhook.ReachCrashPoint("libvirt." + string(request.Operation) + ".reply")
 	_ = json.NewEncoder(conn).Encode(answer) // The caller then fails with ErrNoAnswer.
 }

@@ -39,7 +39,11 @@ func Run(ctx context.Context) (results []Result) {
 		addResult(setting[1], checkSetting(path, setting[1], setting[2]), fmt.Sprintf("set %s = %s in %s, and restart libvirtd", setting[1], setting[2], path))
 	}
 	hookPath := filepath.Join(configDirectory, "hooks/qemu.d/drainless")
-	addResult("hook", os.NewSyscallError("execute "+hookPath, unix.Access(hookPath, unix.X_OK)), "install the package drainless-libvirt, and restart libvirtd")
+	hookErr := os.NewSyscallError("execute "+hookPath, unix.Access(hookPath, unix.X_OK))
+	if hookErr == nil {
+		hookErr = daemon.CheckHook(ctx)
+	}
+	addResult("hook", hookErr, "install the package drainless-libvirt, and restart libvirtd")
 	addResult("lease server", leaseserver.Identify(leaseserver.SocketPath), "mask virtlockd.socket and virtlockd.service, and start drainless-lease.service")
 	addResult("libvirt", daemon.CheckVersions(ctx), "install and start libvirtd of Debian 13 or later")
 	addResult("agent", hostapi.Call(ctx, hostapi.SocketPath, hostapi.Request{Operation: hostapi.Ping}), "set libvirt-uri in the agent's settings, and restart drainless-host.service")

@@ -1,0 +1,32 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
+)
+
+// ProbeNamePrefix begins the name of a domain that the hook refuses with ErrProbe.
+const ProbeNamePrefix = "drainless-hook-probe-"
+
+// ErrProbe is the hook's answer to CheckHook.
+var ErrProbe = errors.New("the hook has answered a probe")
+
+// probeTemplate has a kernel that does not exist, so the domain does not start without the hook either.
+const probeTemplate = `<domain type='qemu'><name>%s</name><memory unit='MiB'>16</memory><os><type>hvm</type><kernel>/nonexistent</kernel></os></domain>`
+
+// CheckHook returns an error unless libvirtd calls the hook. It looks for hooks only at its start or reload, and no call shows what it has found.
+func CheckHook(ctx context.Context) error {
+	return Use(ctx, func(client *libvirt.Libvirt) error {
+		_, err := client.DomainCreateXML(fmt.Sprintf(probeTemplate, ProbeNamePrefix+uuid.NewString()[:8]), libvirt.DomainStartPaused|libvirt.DomainStartAutodestroy)
+		// The text may be that of the operator's own hook. libvirtd calls all of QEMU's hooks, or none.
+		if failure, isOfLibvirt := errors.AsType[libvirt.Error](err); isOfLibvirt && failure.Code == uint32(libvirt.ErrHookScriptFailed) {
+			return nil
+		}
+		return fmt.Errorf("libvirtd has not called the hook for a probe domain; restart libvirtd (the probe's result: %w)", cmp.Or(err, errors.New("a start")))
+	})
+}

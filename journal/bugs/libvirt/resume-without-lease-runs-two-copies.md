@@ -1,0 +1,11 @@
+# A resume without the lease ran a released source beside its destination
+
+A model tester found it, in the part `leads`. After a client had died in a migration's last step, `qemu-monitor-command cont`, or a detachment of the lease and `virsh resume`, ran both copies for 15 s.
+
+**Cause.** Neither asks for the lease, and the agent refused the disks' start without stopping QEMU.
+
+**Fix.** QEMU starts its disks before its vCPUs. From the handover on, the back end withholds its replies to a start, as the agent withholds a lease. A commit then kills QEMU at once, and an abort lets it go on, so the only copy is never killed. For a guest without a started disk, the agent polls the state four times a second, and kills it, or suspends it while the attempt is undecided.
+
+**Cost.** One field in the instance's state. A guest without a started disk on this agent still runs for up to 250 ms, and any guest while the agent is down.
+
+**Test.** `TestTheDisksStayConnectedThroughFaults` and `TestAGuardWithholdsTheRepliesToAStart`.
