@@ -505,6 +505,8 @@ type AttemptMetrics struct {
 	// Of a completed attempt: the least proven of the VM's NICs on the destination. NETWORK_STATE_BROKEN
 	// means that the guest's unicast frames kept reaching the source, and none the destination.
 	NetworkState NetworkState `protobuf:"varint,80,opt,name=network_state,json=networkState,proto3,enum=drainless.v1.NetworkState" json:"network_state,omitempty"`
+	// The source could not start to forward frames, so those of the pause are lost, and in neither count.
+	LacksFrameForwarding bool `protobuf:"varint,81,opt,name=lacks_frame_forwarding,json=lacksFrameForwarding,proto3" json:"lacks_frame_forwarding,omitempty"`
 	// The source has begun a DiskImpact.
 	IsDiskImpactMeasured bool `protobuf:"varint,40,opt,name=is_disk_impact_measured,json=isDiskImpactMeasured,proto3" json:"is_disk_impact_measured,omitempty"`
 	// The first part of stop_ns, in which a VMM that pauses by itself had not said so yet.
@@ -663,6 +665,13 @@ func (x *AttemptMetrics) GetNetworkState() NetworkState {
 		return x.NetworkState
 	}
 	return NetworkState_NETWORK_STATE_UNSPECIFIED
+}
+
+func (x *AttemptMetrics) GetLacksFrameForwarding() bool {
+	if x != nil {
+		return x.LacksFrameForwarding
+	}
+	return false
 }
 
 func (x *AttemptMetrics) GetIsDiskImpactMeasured() bool {
@@ -1046,7 +1055,7 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\ametrics\x18\t \x01(\v2\x1c.drainless.v1.AttemptMetricsR\ametrics\x12<\n" +
 	"\ffailure_side\x18\n" +
 	" \x01(\x0e2\x19.drainless.v1.FailureSideR\vfailureSide\x120\n" +
-	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\xe3\a\n" +
+	"\x14is_failure_permanent\x18\v \x01(\bR\x12isFailurePermanent\"\x99\b\n" +
 	"\x0eAttemptMetrics\x12\"\n" +
 	"\rstart_unix_ns\x18\x01 \x01(\x03R\vstartUnixNs\x12-\n" +
 	"\x13pause_start_unix_ns\x18\x02 \x01(\x03R\x10pauseStartUnixNs\x12\x19\n" +
@@ -1066,7 +1075,8 @@ const file_api_v1_handoff_proto_rawDesc = "" +
 	"\rround_trip_ns\x18\r \x01(\x03R\vroundTripNs\x122\n" +
 	"\x15forwarded_frame_count\x18\x1e \x01(\x04R\x13forwardedFrameCount\x12.\n" +
 	"\x13dropped_frame_count\x18\x1f \x01(\x04R\x11droppedFrameCount\x12?\n" +
-	"\rnetwork_state\x18P \x01(\x0e2\x1a.drainless.v1.NetworkStateR\fnetworkState\x125\n" +
+	"\rnetwork_state\x18P \x01(\x0e2\x1a.drainless.v1.NetworkStateR\fnetworkState\x124\n" +
+	"\x16lacks_frame_forwarding\x18Q \x01(\bR\x14lacksFrameForwarding\x125\n" +
 	"\x17is_disk_impact_measured\x18( \x01(\bR\x14isDiskImpactMeasured\x12 \n" +
 	"\fself_stop_ns\x18) \x01(\x03R\n" +
 	"selfStopNs\x12!\n" +

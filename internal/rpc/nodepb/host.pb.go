@@ -763,10 +763,12 @@ func (x *NetworkPeers) GetPeers() []*NetworkPeer {
 }
 
 type NetworkPeer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Network       string                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
-	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Network string                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	Host    string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// It may have the same patch as the host that gets this peer.
+	IsCordoned    bool `protobuf:"varint,4,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +822,13 @@ func (x *NetworkPeer) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *NetworkPeer) GetIsCordoned() bool {
+	if x != nil {
+		return x.IsCordoned
+	}
+	return false
 }
 
 type HostHeartbeat struct {
@@ -3551,11 +3560,13 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\rNetworkReport\x127\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1b.drainless.v1.NetworkStatusR\bstatuses\"?\n" +
 	"\fNetworkPeers\x12/\n" +
-	"\x05peers\x18\x01 \x03(\v2\x19.drainless.v1.NetworkPeerR\x05peers\"U\n" +
+	"\x05peers\x18\x01 \x03(\v2\x19.drainless.v1.NetworkPeerR\x05peers\"v\n" +
 	"\vNetworkPeer\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x0f\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
+	"\vis_cordoned\x18\x04 \x01(\bR\n" +
+	"isCordoned\"\x0f\n" +
 	"\rHostHeartbeat\"\xbb\n" +
 	"\n" +
 	"\n" +
