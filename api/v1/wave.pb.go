@@ -390,9 +390,9 @@ type Drain struct {
 	UnverifiedNetworkCount uint32 `protobuf:"varint,81,opt,name=unverified_network_count,json=unverifiedNetworkCount,proto3" json:"unverified_network_count,omitempty"`
 	// Completed migrations after which the guest's frames did not reach the destination.
 	BrokenNetworkCount uint32 `protobuf:"varint,82,opt,name=broken_network_count,json=brokenNetworkCount,proto3" json:"broken_network_count,omitempty"`
-	// Up to 20 of the VMs and hosts that it has left harmed or out of service. Once it has ended, the list no longer changes.
+	// Up to 20 of the VMs and hosts that it has left harmed or out of service. It is set at its end.
 	Unresolved []*DrainBlocker `protobuf:"bytes,19,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
-	// Why it has not succeeded, or cannot succeed. It is a success if it has ended and this is empty. A wave has its own list instead.
+	// Why it has not succeeded. It is empty only for a success. A wave has its own list instead.
 	Problems      []string `protobuf:"bytes,20,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1311,7 +1311,7 @@ type Wave struct {
 	SuspectHosts []string `protobuf:"bytes,19,rep,name=suspect_hosts,json=suspectHosts,proto3" json:"suspect_hosts,omitempty"`
 	// Attempts that counted against the I/O stall budget.
 	LongIoStallCount uint32 `protobuf:"varint,30,opt,name=long_io_stall_count,json=longIoStallCount,proto3" json:"long_io_stall_count,omitempty"`
-	// Why it has not succeeded, or cannot succeed without an operator. It is a success if it has finished and this is empty.
+	// Why it has not succeeded. It is empty only for a success.
 	Problems []string `protobuf:"bytes,20,rep,name=problems,proto3" json:"problems,omitempty"`
 	// No host of its rollout has run a migrated VM for the health period.
 	IsUnproven    bool `protobuf:"varint,21,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	apiv1 "drainless/api/v1"
@@ -108,18 +107,11 @@ func newHostDrainCommand() *cobra.Command {
 		if drain, err = waitForDrain(command, client, drain); err != nil {
 			return err
 		}
-		if drain.LostVmCount > 0 {
-			return fmt.Errorf("%s; %d of %d hosts were emptied", describeDrainLosses(drain), drain.EmptiedHostCount, drain.HostCount)
-		}
-		if drain.BrokenNetworkCount > 0 {
-			return fmt.Errorf("%s; %d of %d hosts were emptied", describeBrokenNetworks(drain), drain.EmptiedHostCount, drain.HostCount)
-		}
 		if description := describeNetworkChecks(drain); description != "" {
 			PrintProgress(command, "Guest networks: %s.", description)
 		}
-		if drain.EmptiedHostCount < drain.HostCount {
-			return fmt.Errorf("%d of %d hosts were uncordoned or moved to another drain before they were empty, or a confirmation of the records aborted the drain; see 'drainless host list'",
-				drain.HostCount-drain.EmptiedHostCount, drain.HostCount)
+		if err := joinProblems(drain.ListProblems()); err != nil {
+			return fmt.Errorf("%w; %d of %d hosts were emptied", err, drain.EmptiedHostCount, drain.HostCount)
 		}
 		impact, err := describeDrainImpact(command.Context(), client, drain)
 		if err != nil {
@@ -157,15 +149,6 @@ func confirmHostsSafe(command *cobra.Command, client *apiclient.Client, names []
 	}
 }
 
-func describeDrainLosses(drain *apiv1.Drain) string {
-	var names []string
-	for _, lost := range drain.LostVms {
-		names = append(names, lost.Name+" on "+lost.Host)
-	}
-	return fmt.Sprintf("%s lost during the drain: %s; 'drainless vm show' has the cause, and 'drainless vm start' boots a lost VM",
-		english.Plural(int(drain.LostVmCount), "VM was", "VMs were"), strings.Join(names, ", "))
-}
-
 // waitForDrain prints the drain's progress and blockers until it has ended.
 func waitForDrain(command *cobra.Command, client *apiclient.Client, drain *apiv1.Drain) (*apiv1.Drain, error) {
 	var printer progressPrinter
@@ -174,8 +157,8 @@ func waitForDrain(command *cobra.Command, client *apiclient.Client, drain *apiv1
 			drain.EmptiedHostCount, drain.HostCount, drain.RemainingVmCount, drain.OpenCount, drain.CompletedCount, drain.FailedCount), drain.Blockers)
 		printDrainMigrations(command, client, drain)
 		if drain.NeedsOperator {
-			if drain.LostVmCount > 0 {
-				PrintProgress(command, "%s.", describeDrainLosses(drain))
+			for _, problem := range drain.ListProblems() {
+				PrintProgress(command, "%s.", problem)
 			}
 			blocker := drain.Blockers[0]
 			return nil, fmt.Errorf("%s is not safe to reboot, and waiting will not change that: %s; it stays cordoned, and 'drainless host list' shows the other hosts", blocker.Host, blocker.Reason)

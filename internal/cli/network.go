@@ -25,8 +25,3 @@ func describeNetworkChecks(drain *apiv1.Drain) string {
 	return fmt.Sprintf("%s unverified, %d broken, %s dropped", english.Plural(int(drain.UnverifiedNetworkCount), "migration", ""),
 		drain.BrokenNetworkCount, english.Plural(int(drain.DroppedFrameCount), "frame", ""))
 }
-
-func describeBrokenNetworks(drain *apiv1.Drain) string {
-	return fmt.Sprintf("the guest's frames did not reach its new host after %s; see 'drainless vm list --state disconnected'",
-		english.Plural(int(drain.BrokenNetworkCount), "migration", ""))
-}

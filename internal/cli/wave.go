@@ -199,7 +199,7 @@ func newWaveAcknowledgeCommand() *cobra.Command {
 }
 
 // followWave prints the progress and runs the hook until the wave ends or halts.
-// It fails unless every host is done and no VM was lost.
+// It fails if the wave has a problem.
 func followWave(command *cobra.Command, client *apiclient.Client, wave *apiv1.Wave, hook *hookFlags) error {
 	request := &apiv1.GetWaveRequest{Id: wave.Id}
 	ctx, cancel := context.WithCancelCause(command.Context())
@@ -232,23 +232,11 @@ func followWave(command *cobra.Command, client *apiclient.Client, wave *apiv1.Wa
 	if wave, err = callThroughOutage(command.Context(), command, client.GetWave, request); err != nil {
 		return err
 	}
-	return cmp.Or(printWave(command, wave), checkWaveSuccess(wave))
+	return cmp.Or(printWave(command, wave), joinProblems(wave.ListProblems()))
 }
 
-func checkWaveSuccess(wave *apiv1.Wave) error {
-	var problems []string
-	id := formatID(wave.Id)
-	if wave.LostVmCount > 0 {
-		problems = append(problems, fmt.Sprintf("VMs lost: %s; 'drainless vm start-lost --wave %s' starts those that are still down", describeLostVMs(wave, false), id))
-	}
-	if wave.Drain.BrokenNetworkCount > 0 {
-		problems = append(problems, describeBrokenNetworks(wave.Drain))
-	}
-	if wave.State == apiv1.WaveState_WAVE_STATE_HALTED {
-		problems = append(problems, fmt.Sprintf("the wave has halted; see 'drainless wave report %s', then 'wave resume' or 'wave abort'", id))
-	} else if remainingCount := wave.Drain.HostCount - wave.DoneCount; remainingCount > 0 {
-		problems = append(problems, fmt.Sprintf("%d of %d hosts are not done; see 'drainless wave report %s'", remainingCount, wave.Drain.HostCount, id))
-	}
+// joinProblems returns nil if there are no problems.
+func joinProblems(problems []string) error {
 	if len(problems) == 0 {
 		return nil
 	}

@@ -51,10 +51,11 @@ func buildWavePage(wave *apiv1.Wave, hosts []*apiv1.WaveHost, migrations []*apiv
 	}
 	return &htmlreport.Page{
 		Title: "Wave " + formatID(wave.Id), Subtitle: "started " + formatUnixTime(wave.Drain.StartUnixNs) + "; pauses are as their sources timed them",
-		Verdict: verdict, HasFailed: wave.FailedCount > 0 || wave.State == apiv1.WaveState_WAVE_STATE_HALTED,
+		Verdict: verdict, HasFailed: len(wave.ListProblems()) > 0,
 		Figures: []htmlreport.Figure{
 			{Label: "Hosts done", Value: fmt.Sprintf("%d of %d", wave.DoneCount, wave.Drain.HostCount)},
 			{Label: "VMs moved", Value: humanize.Comma(int64(report.MovedVMCount))},
+			{Label: "VMs lost", Value: fmt.Sprint(wave.LostVmCount + wave.UntouchedLostVmCount)},
 			{Label: "Failed attempts", Value: fmt.Sprint(wave.Drain.FailedCount)},
 			{Label: "Pause, p99", Value: pauseP99},
 			{Label: "Requests carried", Value: humanize.Comma(int64(report.CarriedRequestCount))},

@@ -31,3 +31,13 @@ func TestWavePageShowsMarkupAsTextAndNamesFailedHosts(t *testing.T) {
 	require.Contains(t, string(contents), "<title>&lt;script&gt;: 2.00 ms</title>")
 	require.Contains(t, string(contents), "finished; 1 of 1 hosts failed")
 }
+
+func TestWavePageFailsWithItsCommand(t *testing.T) {
+	for _, wave := range []*apiv1.Wave{{}, {LostVmCount: 1}, {UntouchedLostVmCount: 1}, {Reason: "a host has crashed"}} {
+		isSuccess := wave.LostVmCount+wave.UntouchedLostVmCount == 0 && wave.Reason == ""
+		wave.State, wave.DoneCount, wave.Policy, wave.Drain = apiv1.WaveState_WAVE_STATE_FINISHED, 1, &apiv1.WavePolicy{}, &apiv1.Drain{HostCount: 1}
+		page := buildWavePage(wave, nil, nil, buildWaveReport(wave, nil, nil))
+		require.Equal(t, !isSuccess, page.HasFailed, wave)
+		require.Equal(t, isSuccess, page.Verdict == "finished", page.Verdict)
+	}
+}

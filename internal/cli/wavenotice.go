@@ -23,6 +23,27 @@ const (
 	noticeOutputTimeout = time.Second
 )
 
+// runningNotices has those whose hooks run, by id. A pause or a failover withdraws a
+// notice while its hook runs, and then only this set keeps the budget of its group.
+type runningNotices map[uint64]*apiv1.WaveNotice
+
+// addWithinBudget adds notice unless its VM has a running hook, or its group has maxPerGroup.
+func (r runningNotices) addWithinBudget(notice *apiv1.WaveNotice, maxPerGroup uint32) (isAdded bool) {
+	var peerCount uint32
+	for _, other := range r {
+		if other.VmName == notice.VmName {
+			return false
+		}
+		if other.Group != "" && other.Group == notice.Group {
+			peerCount++
+		}
+	}
+	if isAdded = peerCount < maxPerGroup; isAdded {
+		r[notice.Id] = notice
+	}
+	return isAdded
+}
+
 // runNoticeHooks runs program for each notice of wave, until ctx ends or a call fails. It then kills the running ones.
 func runNoticeHooks(ctx context.Context, command *cobra.Command, client *apiclient.Client, wave *apiv1.Wave, program string) error {
 	var hooks sync.WaitGroup
@@ -31,6 +52,7 @@ func runNoticeHooks(ctx context.Context, command *cobra.Command, client *apiclie
 	defer cancel()
 	finishedIDs := make(chan uint64, maxRunningNoticeCount)
 	request := &apiv1.ExchangeWaveNoticesRequest{Id: wave.Id}
+	running := runningNotices{}
 	ticker := time.NewTicker(claimInterval)
 	defer ticker.Stop()
 	for {
@@ -39,6 +61,7 @@ func runNoticeHooks(ctx context.Context, command *cobra.Command, client *apiclie
 			return nil
 		case id := <-finishedIDs:
 			request.RunningIds = slices.DeleteFunc(request.RunningIds, func(other uint64) bool { return other == id })
+			delete(running, id)
 			request.FinishedIds = append(request.FinishedIds, id)
 		case <-ticker.C:
 			request.MaxCount = uint32(maxRunningNoticeCount - len(request.RunningIds))
@@ -48,6 +71,9 @@ func runNoticeHooks(ctx context.Context, command *cobra.Command, client *apiclie
 			}
 			request.FinishedIds = nil
 			for _, notice := range response.GetNotices() {
+				if !running.addWithinBudget(notice, wave.Policy.MaxPerGroup) {
+					continue // A later response repeats it.
+				}
 				request.RunningIds = append(request.RunningIds, notice.Id)
 				hooks.Go(func() {
 					runNoticeHook(ctx, command, wave, program, notice)

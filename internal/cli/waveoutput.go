@@ -29,12 +29,16 @@ func describeWave(wave *apiv1.Wave) string {
 	return fmt.Sprintf("%s; stage %s; hosts: %s; migrations: %s", describeWaveState(wave), describeStage(wave.Stage), describeWaveHosts(wave), describeWaveMigrations(wave))
 }
 
-// describeWaveState adds the failed hosts, without which "finished" would read as a success.
+// describeWaveState adds the failure, without which "finished" would read as a success.
 func describeWaveState(wave *apiv1.Wave) string {
-	if wave.FailedCount == 0 || wave.State != apiv1.WaveState_WAVE_STATE_FINISHED {
-		return formatEnum(wave.State)
+	switch state := formatEnum(wave.State); {
+	case wave.State != apiv1.WaveState_WAVE_STATE_FINISHED || len(wave.ListProblems()) == 0:
+		return state
+	case wave.FailedCount > 0:
+		return fmt.Sprintf("%s; %d of %d hosts failed", state, wave.FailedCount, wave.Drain.HostCount)
+	default:
+		return state + "; failed"
 	}
-	return fmt.Sprintf("%s; %d of %d hosts failed", formatEnum(wave.State), wave.FailedCount, wave.Drain.HostCount)
 }
 
 func describeStage(stage *apiv1.WaveStage) string {
@@ -46,27 +50,6 @@ func describeStage(stage *apiv1.WaveStage) string {
 		description += ", " + stage.Reason
 	}
 	return description
-}
-
-// describeLostVMs counts and names the lost VMs of one kind. It returns "" if there are none.
-func describeLostVMs(wave *apiv1.Wave, isUntouched bool) string {
-	lostCount := wave.LostVmCount
-	if isUntouched {
-		lostCount = wave.UntouchedLostVmCount
-	}
-	if lostCount == 0 {
-		return ""
-	}
-	var names []string
-	for _, lost := range wave.LostVms {
-		if lost.IsUntouched == isUntouched {
-			names = append(names, lost.Name)
-		}
-	}
-	if len(names) < int(lostCount) {
-		names = append(names, "...")
-	}
-	return fmt.Sprintf("%d (%s)", lostCount, strings.Join(names, ", "))
 }
 
 func describeWaveHosts(wave *apiv1.Wave) string {
@@ -89,15 +72,21 @@ func buildWaveFields(wave *apiv1.Wave) table {
 	fields.addField("Wave", formatID(wave.Id))
 	fields.addField("State", describeWaveState(wave))
 	fields.addField("Reason", wave.Reason)
+	if wave.Drain.EndUnixNs != 0 {
+		fields.addField("Problems", strings.Join(wave.ListProblems(), "; "))
+	}
 	fields.addField("Started", formatUnixTime(wave.Drain.StartUnixNs))
 	if wave.Drain.EndUnixNs != 0 {
 		fields.addField("Duration", time.Duration(wave.Drain.EndUnixNs-wave.Drain.StartUnixNs).Round(time.Millisecond))
 	}
 	fields.addField("Stage", describeStage(wave.Stage))
 	fields.addField("Hosts", describeWaveHosts(wave))
+	if wave.IsUnproven && wave.DoneCount > 0 {
+		fields.addField("Proof", "none; no VM has run on a patched host for the health period")
+	}
 	fields.addField("Suspect hosts", strings.Join(wave.SuspectHosts, ", "))
-	fields.addField("VMs lost", cmp.Or(describeLostVMs(wave, false), "0"))
-	fields.addField("Lost on untouched hosts", describeLostVMs(wave, true))
+	fields.addField("VMs lost", cmp.Or(wave.DescribeLostVMs(false), "0"))
+	fields.addField("Lost on untouched hosts", wave.DescribeLostVMs(true))
 	fields.addField("Migrations", describeWaveMigrations(wave))
 	fields.addField("Guest networks", describeNetworkChecks(wave.Drain))
 	fields.addField("Long pauses", fmt.Sprintf("%d in doubt or above %s, or with dropped frames or throttling above %s",

@@ -156,7 +156,7 @@ func TestFailureOfAnUntouchedHostDoesNotHaltTheWave(t *testing.T) {
 			c.rebootHost("host-3")
 		}
 	}, nil)
-	require.Regexp(t, `VMs lost: +0\nLost on untouched hosts: +1 \(vm-2\)`, wave.waitForExit(0))
+	require.Regexp(t, `3 of 3 done.*\nVMs lost: +0\nLost on untouched hosts: +1 \(vm-2\)`, wave.waitForExit(1))
 	require.Regexp(t, `Hosts proven by a VM: +[12],.*\nHealth check only: +[12] in the final stage`, c.runCommand(0, "wave report"))
 }
 

@@ -45,7 +45,10 @@ func TestSmallVMsLeaveRoomForALargeOne(t *testing.T) {
 			}
 			c.runCommand(0, "wave plan %s", c.writeHostList(1))
 			c.runCommand(0, "%s --max-pause 30s", command)
-			require.Zero(t, c.GetHost("host-0").VmCount)
+			// The wave then returns one VM for its proof.
+			for _, vm := range []string{"vm-0", "vm-1", "vm-2"} {
+				require.Positive(t, c.GetVM(vm).MigrationCount, vm)
+			}
 		})
 	}
 }
@@ -89,8 +92,9 @@ func TestGroupWaitsForABusyHostInAnUnusedRack(t *testing.T) {
 	c.serveHooks(wave, c.rebootHost, nil)
 	wave.waitForExit(0)
 	require.Equal(t, "another", c.listMigrations()[0].VmName)
-	require.Equal(t, "host-3", c.GetVM("another").Host)
-	require.Equal(t, "host-3", c.GetVM("db-0").Host)
+	require.Equal(t, "host-3", c.listMigrations()[0].Destination)
+	require.Equal(t, "db-0", c.listMigrations()[1].VmName)
+	require.Equal(t, "host-3", c.listMigrations()[1].Destination)
 }
 
 func TestSlowHostLeavesSlotsToTheOthers(t *testing.T) {

@@ -103,10 +103,12 @@ func (c *Core) checkRestart(v *vm) error {
 	case !v.IsActive && v.attempt == nil:
 		return apicall.NewStateError("VM %q is not running; `vm start %[1]s` boots it", v.Spec.Name)
 	}
-	if owner := c.getOwner(v); owner != nil && owner.IsCordoned && v.attempt == nil {
-		if err := c.scheduler.CheckRestart(&v.schedule); err != nil {
-			return status.Errorf(codes.ResourceExhausted, "VM %q could not start again, since its host %s is cordoned: %v", v.Spec.Name, owner.Name, err)
+	if err := c.scheduler.CheckRestart(&v.schedule); err != nil {
+		cause := ""
+		if owner := c.getOwner(v); owner != nil && owner.IsOutOfService() {
+			cause = ", since its host " + owner.Name + " is cordoned"
 		}
+		return status.Errorf(codes.ResourceExhausted, "VM %q could not start again%s: %v", v.Spec.Name, cause, err)
 	}
 	return nil
 }

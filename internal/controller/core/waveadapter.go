@@ -50,26 +50,33 @@ func (e waveEnvironment) ScanHosts(yield func(*wave.Host) bool) {
 	e.core.hostsByName.Scan(func(_ string, h *host) bool { return yield(h.schedule) })
 }
 
-// maxSampleDiskCount bounds the search for a healthy disk once the sample VMs are deleted.
+// maxSampleDiskCount bounds the search for a disk with all of its replicas.
 const maxSampleDiskCount = 100
 
-func (e waveEnvironment) SignSampleDisk(vmIDs []uint64) [][]byte {
-	var disks []*disk
+func (e waveEnvironment) SignSampleDisk(vmIDs []uint64) (configurations [][]byte, hasDisks bool) {
+	var sample *disk
+	visitCount := 0
+	visitDisk := func(_ string, d *disk) (continues bool) {
+		hasDisks, visitCount = hasDisks || !d.IsDeleted(), visitCount+1
+		if d.IsInstalled() && d.DescribeWait() == "" && (sample == nil || sample.IsDegraded() && !d.IsDegraded()) {
+			sample = d
+		}
+		return sample == nil || sample.IsDegraded() && visitCount < maxSampleDiskCount
+	}
 	for _, id := range vmIDs {
 		if v := e.core.vms[id]; v != nil {
-			disks = append(disks, v.disks...)
+			for _, d := range v.disks {
+				visitDisk(d.Name, d)
+			}
 		}
 	}
-	if len(disks) == 0 && len(vmIDs) > 0 {
-		e.core.disksByName.Scan(func(_ string, d *disk) bool {
-			disks = append(disks, d)
-			return d.IsDegraded() && len(disks) < maxSampleDiskCount
-		})
+	if sample == nil {
+		e.core.disksByName.Scan(visitDisk)
 	}
-	if index := slices.IndexFunc(disks, func(d *disk) bool { return !d.IsDegraded() }); index >= 0 {
-		return e.core.storage.SignConfigurations(disks[index].Disk, 0)
+	if sample == nil {
+		return nil, hasDisks
 	}
-	return nil
+	return e.core.storage.SignConfigurations(sample.Disk, 0), true
 }
 
 // ReleaseBarrier sends one command per source.

@@ -34,6 +34,8 @@ type Batch struct {
 	Term   uint64         `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// With address: a random id of its process.
 	ProcessId uint64 `protobuf:"fixed64,14,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// With address: the time since that process started, or zero.
+	ProcessAgeNs int64 `protobuf:"varint,90,opt,name=process_age_ns,json=processAgeNs,proto3" json:"process_age_ns,omitempty"`
 	// With address: the features of its build.
 	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	// With address: the last Envelope.witnessed_position that its process has received from any leader.
@@ -103,6 +105,13 @@ func (x *Batch) GetTerm() uint64 {
 func (x *Batch) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Batch) GetProcessAgeNs() int64 {
+	if x != nil {
+		return x.ProcessAgeNs
 	}
 	return 0
 }
@@ -585,14 +594,15 @@ var File_internal_controller_relay_relay_proto protoreflect.FileDescriptor
 
 const file_internal_controller_relay_relay_proto_rawDesc = "" +
 	"\n" +
-	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xa2\x02\n" +
+	"%internal/controller/relay/relay.proto\x12\x12drainless.relay.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xc8\x02\n" +
 	"\x05Batch\x12:\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1c.drainless.relay.v1.EnvelopeR\tenvelopes\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12,\n" +
 	"\x06origin\x18\x03 \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x0e \x01(\x06R\tprocessId\x12\x1a\n" +
+	"process_id\x18\x0e \x01(\x06R\tprocessId\x12$\n" +
+	"\x0eprocess_age_ns\x18Z \x01(\x03R\fprocessAgeNs\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12F\n" +
 	"\x11followed_position\x18\x10 \x01(\v2\x19.drainless.v1.LogPositionR\x10followedPosition\"\xbd\x06\n" +
 	"\bEnvelope\x12\x18\n" +

@@ -219,8 +219,10 @@ type StoreHello struct {
 	// Only from a gateway, to a leader with Leadership.takes_steady_segments: the reports of voters that have no other field, which
 	// segments then omits. Each is three words: disk_id, index << 32 | configuration_version, and live_bytes.
 	SteadySegments []uint64 `protobuf:"fixed64,48,rep,packed,name=steady_segments,json=steadySegments,proto3" json:"steady_segments,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time since its process started, or zero if the node reports none.
+	ProcessAgeNs  int64 `protobuf:"varint,90,opt,name=process_age_ns,json=processAgeNs,proto3" json:"process_age_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHello) Reset() {
@@ -337,6 +339,13 @@ func (x *StoreHello) GetSteadySegments() []uint64 {
 	return nil
 }
 
+func (x *StoreHello) GetProcessAgeNs() int64 {
+	if x != nil {
+		return x.ProcessAgeNs
+	}
+	return 0
+}
+
 type StoreBoot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The wire.Position.Boot of a process.
@@ -417,6 +426,9 @@ type StoreHeartbeat struct {
 	Tasks []*TaskReport `protobuf:"bytes,61,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// The longest time for which an open connection from a host has received nothing. An idle one receives a ping every 5 s.
 	HostSilenceNs uint64 `protobuf:"varint,70,opt,name=host_silence_ns,json=hostSilenceNs,proto3" json:"host_silence_ns,omitempty"`
+	// The node answers each StoreCommand.probed_host at once, in host_contacts.
+	CanProbeHosts bool           `protobuf:"varint,90,opt,name=can_probe_hosts,json=canProbeHosts,proto3" json:"can_probe_hosts,omitempty"`
+	HostContacts  []*HostContact `protobuf:"bytes,91,rep,name=host_contacts,json=hostContacts,proto3" json:"host_contacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +561,74 @@ func (x *StoreHeartbeat) GetHostSilenceNs() uint64 {
 	return 0
 }
 
+func (x *StoreHeartbeat) GetCanProbeHosts() bool {
+	if x != nil {
+		return x.CanProbeHosts
+	}
+	return false
+}
+
+func (x *StoreHeartbeat) GetHostContacts() []*HostContact {
+	if x != nil {
+		return x.HostContacts
+	}
+	return nil
+}
+
+// HostContact says when a store node last heard from a host.
+type HostContact struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// The time since the last request on any of the host's open connections. Absent without one.
+	SilenceNs     *int64 `protobuf:"varint,2,opt,name=silence_ns,json=silenceNs,proto3,oneof" json:"silence_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostContact) Reset() {
+	*x = HostContact{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostContact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostContact) ProtoMessage() {}
+
+func (x *HostContact) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostContact.ProtoReflect.Descriptor instead.
+func (*HostContact) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HostContact) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *HostContact) GetSilenceNs() int64 {
+	if x != nil && x.SilenceNs != nil {
+		return *x.SilenceNs
+	}
+	return 0
+}
+
 // SnapshotReport has the snapshots whose cut one replica has.
 type SnapshotReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -565,7 +645,7 @@ type SnapshotReport struct {
 
 func (x *SnapshotReport) Reset() {
 	*x = SnapshotReport{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +657,7 @@ func (x *SnapshotReport) String() string {
 func (*SnapshotReport) ProtoMessage() {}
 
 func (x *SnapshotReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +670,7 @@ func (x *SnapshotReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReport.ProtoReflect.Descriptor instead.
 func (*SnapshotReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotReport) GetDiskId() uint64 {
@@ -639,7 +719,7 @@ type SnapshotSpace struct {
 
 func (x *SnapshotSpace) Reset() {
 	*x = SnapshotSpace{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +731,7 @@ func (x *SnapshotSpace) String() string {
 func (*SnapshotSpace) ProtoMessage() {}
 
 func (x *SnapshotSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +744,7 @@ func (x *SnapshotSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSpace.ProtoReflect.Descriptor instead.
 func (*SnapshotSpace) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotSpace) GetId() uint64 {
@@ -697,7 +777,7 @@ type StartTask struct {
 
 func (x *StartTask) Reset() {
 	*x = StartTask{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +789,7 @@ func (x *StartTask) String() string {
 func (*StartTask) ProtoMessage() {}
 
 func (x *StartTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +802,7 @@ func (x *StartTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTask.ProtoReflect.Descriptor instead.
 func (*StartTask) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StartTask) GetId() uint64 {
@@ -795,7 +875,7 @@ type SnapshotCopy struct {
 
 func (x *SnapshotCopy) Reset() {
 	*x = SnapshotCopy{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +887,7 @@ func (x *SnapshotCopy) String() string {
 func (*SnapshotCopy) ProtoMessage() {}
 
 func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +900,7 @@ func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotCopy.ProtoReflect.Descriptor instead.
 func (*SnapshotCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotCopy) GetGrant() []byte {
@@ -862,7 +942,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +954,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +967,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -949,7 +1029,7 @@ type DeleteSnapshots struct {
 
 func (x *DeleteSnapshots) Reset() {
 	*x = DeleteSnapshots{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1041,7 @@ func (x *DeleteSnapshots) String() string {
 func (*DeleteSnapshots) ProtoMessage() {}
 
 func (x *DeleteSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1054,7 @@ func (x *DeleteSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshots.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshots) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteSnapshots) GetDiskId() uint64 {
@@ -1050,7 +1130,7 @@ type SegmentReport struct {
 
 func (x *SegmentReport) Reset() {
 	*x = SegmentReport{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1142,7 @@ func (x *SegmentReport) String() string {
 func (*SegmentReport) ProtoMessage() {}
 
 func (x *SegmentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1155,7 @@ func (x *SegmentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReport.ProtoReflect.Descriptor instead.
 func (*SegmentReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SegmentReport) GetDiskId() uint64 {
@@ -1283,7 +1363,7 @@ type SegmentDescription struct {
 
 func (x *SegmentDescription) Reset() {
 	*x = SegmentDescription{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1375,7 @@ func (x *SegmentDescription) String() string {
 func (*SegmentDescription) ProtoMessage() {}
 
 func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1388,7 @@ func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDescription.ProtoReflect.Descriptor instead.
 func (*SegmentDescription) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentDescription) GetRequestId() uint64 {
@@ -1386,7 +1466,7 @@ type KnownGrant struct {
 
 func (x *KnownGrant) Reset() {
 	*x = KnownGrant{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1478,7 @@ func (x *KnownGrant) String() string {
 func (*KnownGrant) ProtoMessage() {}
 
 func (x *KnownGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1491,7 @@ func (x *KnownGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownGrant.ProtoReflect.Descriptor instead.
 func (*KnownGrant) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KnownGrant) GetNumber() uint32 {
@@ -1459,13 +1539,15 @@ type StoreCommand struct {
 	PositionToSave *LogPosition `protobuf:"bytes,51,opt,name=position_to_save,json=positionToSave,proto3" json:"position_to_save,omitempty"`
 	// Beside committed_position: the digest of the controller's revocations.
 	RevocationDigest uint64 `protobuf:"fixed64,52,opt,name=revocation_digest,json=revocationDigest,proto3" json:"revocation_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Without a body: the host whose HostContact the next heartbeat must have.
+	ProbedHost    string `protobuf:"bytes,90,opt,name=probed_host,json=probedHost,proto3" json:"probed_host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreCommand) Reset() {
 	*x = StoreCommand{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1559,7 @@ func (x *StoreCommand) String() string {
 func (*StoreCommand) ProtoMessage() {}
 
 func (x *StoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1572,7 @@ func (x *StoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommand.ProtoReflect.Descriptor instead.
 func (*StoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreCommand) GetBody() isStoreCommand_Body {
@@ -1627,6 +1709,13 @@ func (x *StoreCommand) GetRevocationDigest() uint64 {
 	return 0
 }
 
+func (x *StoreCommand) GetProbedHost() string {
+	if x != nil {
+		return x.ProbedHost
+	}
+	return ""
+}
+
 type isStoreCommand_Body interface {
 	isStoreCommand_Body()
 }
@@ -1718,7 +1807,7 @@ type AdmitStore struct {
 
 func (x *AdmitStore) Reset() {
 	*x = AdmitStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1819,7 @@ func (x *AdmitStore) String() string {
 func (*AdmitStore) ProtoMessage() {}
 
 func (x *AdmitStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1832,7 @@ func (x *AdmitStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitStore.ProtoReflect.Descriptor instead.
 func (*AdmitStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdmitStore) GetIsRolledBack() bool {
@@ -1792,7 +1881,7 @@ type SegmentVersion struct {
 
 func (x *SegmentVersion) Reset() {
 	*x = SegmentVersion{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1893,7 @@ func (x *SegmentVersion) String() string {
 func (*SegmentVersion) ProtoMessage() {}
 
 func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1906,7 @@ func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentVersion.ProtoReflect.Descriptor instead.
 func (*SegmentVersion) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SegmentVersion) GetDiskId() uint64 {
@@ -1851,7 +1940,7 @@ type SearchFormerReplicas struct {
 
 func (x *SearchFormerReplicas) Reset() {
 	*x = SearchFormerReplicas{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1952,7 @@ func (x *SearchFormerReplicas) String() string {
 func (*SearchFormerReplicas) ProtoMessage() {}
 
 func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1965,7 @@ func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchFormerReplicas.ProtoReflect.Descriptor instead.
 func (*SearchFormerReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SearchFormerReplicas) GetSets() []*FormerReplicaSet {
@@ -1900,7 +1989,7 @@ type FormerReplicaSet struct {
 
 func (x *FormerReplicaSet) Reset() {
 	*x = FormerReplicaSet{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2001,7 @@ func (x *FormerReplicaSet) String() string {
 func (*FormerReplicaSet) ProtoMessage() {}
 
 func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2014,7 @@ func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplicaSet.ProtoReflect.Descriptor instead.
 func (*FormerReplicaSet) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FormerReplicaSet) GetDiskId() uint64 {
@@ -1976,7 +2065,7 @@ type FormerReplica struct {
 
 func (x *FormerReplica) Reset() {
 	*x = FormerReplica{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2077,7 @@ func (x *FormerReplica) String() string {
 func (*FormerReplica) ProtoMessage() {}
 
 func (x *FormerReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2090,7 @@ func (x *FormerReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplica.ProtoReflect.Descriptor instead.
 func (*FormerReplica) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FormerReplica) GetStore() string {
@@ -2037,7 +2126,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2138,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2151,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -2081,7 +2170,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2182,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2195,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -2127,7 +2216,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2228,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2241,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -2173,7 +2262,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2274,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2287,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -2222,7 +2311,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2323,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2336,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -2281,7 +2370,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2382,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2395,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -2335,7 +2424,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2436,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2449,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{26}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -2417,7 +2506,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2518,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2531,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{27}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -2480,7 +2569,7 @@ type DescribeSegments struct {
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2581,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2594,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{28}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -2544,7 +2633,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\x90\x04\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xb6\x04\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2561,10 +2650,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\fhighest_term\x18\r \x01(\x04R\vhighestTerm\x12,\n" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12'\n" +
-	"\x0fsteady_segments\x180 \x03(\x06R\x0esteadySegments\">\n" +
+	"\x0fsteady_segments\x180 \x03(\x06R\x0esteadySegments\x12$\n" +
+	"\x0eprocess_age_ns\x18Z \x01(\x03R\fprocessAgeNs\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xe3\x04\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xcb\x05\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -2585,8 +2675,15 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"slow_peers\x18\v \x03(\tR\tslowPeers\x12:\n" +
 	"\tsnapshots\x18< \x03(\v2\x1c.drainless.v1.SnapshotReportR\tsnapshots\x12.\n" +
 	"\x05tasks\x18= \x03(\v2\x18.drainless.v1.TaskReportR\x05tasks\x12&\n" +
-	"\x0fhost_silence_ns\x18F \x01(\x04R\rhostSilenceNsB\r\n" +
-	"\v_live_bytes\"\xc6\x01\n" +
+	"\x0fhost_silence_ns\x18F \x01(\x04R\rhostSilenceNs\x12&\n" +
+	"\x0fcan_probe_hosts\x18Z \x01(\bR\rcanProbeHosts\x12>\n" +
+	"\rhost_contacts\x18[ \x03(\v2\x19.drainless.v1.HostContactR\fhostContactsB\r\n" +
+	"\v_live_bytes\"T\n" +
+	"\vHostContact\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\"\n" +
+	"\n" +
+	"silence_ns\x18\x02 \x01(\x03H\x00R\tsilenceNs\x88\x01\x01B\r\n" +
+	"\v_silence_ns\"\xc6\x01\n" +
 	"\x0eSnapshotReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x129\n" +
@@ -2666,7 +2763,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\x83\a\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xa4\a\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -2684,7 +2781,9 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12C\n" +
 	"\x10position_to_save\x183 \x01(\v2\x19.drainless.v1.LogPositionR\x0epositionToSave\x12+\n" +
-	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigestB\x06\n" +
+	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigest\x12\x1f\n" +
+	"\vprobed_host\x18Z \x01(\tR\n" +
+	"probedHostB\x06\n" +
 	"\x04body\"\x94\x02\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
@@ -2755,85 +2854,87 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreMessage)(nil),         // 0: drainless.v1.StoreMessage
 	(*StorePosition)(nil),        // 1: drainless.v1.StorePosition
 	(*StoreHello)(nil),           // 2: drainless.v1.StoreHello
 	(*StoreBoot)(nil),            // 3: drainless.v1.StoreBoot
 	(*StoreHeartbeat)(nil),       // 4: drainless.v1.StoreHeartbeat
-	(*SnapshotReport)(nil),       // 5: drainless.v1.SnapshotReport
-	(*SnapshotSpace)(nil),        // 6: drainless.v1.SnapshotSpace
-	(*StartTask)(nil),            // 7: drainless.v1.StartTask
-	(*SnapshotCopy)(nil),         // 8: drainless.v1.SnapshotCopy
-	(*TaskReport)(nil),           // 9: drainless.v1.TaskReport
-	(*DeleteSnapshots)(nil),      // 10: drainless.v1.DeleteSnapshots
-	(*SegmentReport)(nil),        // 11: drainless.v1.SegmentReport
-	(*SegmentDescription)(nil),   // 12: drainless.v1.SegmentDescription
-	(*KnownGrant)(nil),           // 13: drainless.v1.KnownGrant
-	(*StoreCommand)(nil),         // 14: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),           // 15: drainless.v1.AdmitStore
-	(*SegmentVersion)(nil),       // 16: drainless.v1.SegmentVersion
-	(*SearchFormerReplicas)(nil), // 17: drainless.v1.SearchFormerReplicas
-	(*FormerReplicaSet)(nil),     // 18: drainless.v1.FormerReplicaSet
-	(*FormerReplica)(nil),        // 19: drainless.v1.FormerReplica
-	(*InstallSegments)(nil),      // 20: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),          // 21: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),          // 22: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),    // 23: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),    // 24: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),        // 25: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),         // 26: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),    // 27: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),     // 28: drainless.v1.DescribeSegments
-	(*LogPosition)(nil),          // 29: drainless.v1.LogPosition
-	(*Origin)(nil),               // 30: drainless.v1.Origin
-	(*v1.GrantDiskResponse)(nil), // 31: drainless.v1.GrantDiskResponse
+	(*HostContact)(nil),          // 5: drainless.v1.HostContact
+	(*SnapshotReport)(nil),       // 6: drainless.v1.SnapshotReport
+	(*SnapshotSpace)(nil),        // 7: drainless.v1.SnapshotSpace
+	(*StartTask)(nil),            // 8: drainless.v1.StartTask
+	(*SnapshotCopy)(nil),         // 9: drainless.v1.SnapshotCopy
+	(*TaskReport)(nil),           // 10: drainless.v1.TaskReport
+	(*DeleteSnapshots)(nil),      // 11: drainless.v1.DeleteSnapshots
+	(*SegmentReport)(nil),        // 12: drainless.v1.SegmentReport
+	(*SegmentDescription)(nil),   // 13: drainless.v1.SegmentDescription
+	(*KnownGrant)(nil),           // 14: drainless.v1.KnownGrant
+	(*StoreCommand)(nil),         // 15: drainless.v1.StoreCommand
+	(*AdmitStore)(nil),           // 16: drainless.v1.AdmitStore
+	(*SegmentVersion)(nil),       // 17: drainless.v1.SegmentVersion
+	(*SearchFormerReplicas)(nil), // 18: drainless.v1.SearchFormerReplicas
+	(*FormerReplicaSet)(nil),     // 19: drainless.v1.FormerReplicaSet
+	(*FormerReplica)(nil),        // 20: drainless.v1.FormerReplica
+	(*InstallSegments)(nil),      // 21: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),          // 22: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),          // 23: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),    // 24: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),    // 25: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),        // 26: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),         // 27: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),    // 28: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),     // 29: drainless.v1.DescribeSegments
+	(*LogPosition)(nil),          // 30: drainless.v1.LogPosition
+	(*Origin)(nil),               // 31: drainless.v1.Origin
+	(*v1.GrantDiskResponse)(nil), // 32: drainless.v1.GrantDiskResponse
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
 	4,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
-	29, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
+	30, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
 	1,  // 3: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
 	1,  // 4: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
-	11, // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
+	12, // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 6: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	30, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	31, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
 	1,  // 8: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	11, // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
-	5,  // 10: drainless.v1.StoreHeartbeat.snapshots:type_name -> drainless.v1.SnapshotReport
-	9,  // 11: drainless.v1.StoreHeartbeat.tasks:type_name -> drainless.v1.TaskReport
-	6,  // 12: drainless.v1.SnapshotReport.snapshots:type_name -> drainless.v1.SnapshotSpace
-	31, // 13: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
-	8,  // 14: drainless.v1.StartTask.copy:type_name -> drainless.v1.SnapshotCopy
-	12, // 15: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
-	13, // 16: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
-	15, // 17: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	20, // 18: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	21, // 19: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	22, // 20: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	23, // 21: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	25, // 22: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	28, // 23: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	17, // 24: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
-	10, // 25: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
-	7,  // 26: drainless.v1.StoreCommand.start_task:type_name -> drainless.v1.StartTask
-	29, // 27: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
-	29, // 28: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
-	16, // 29: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
-	18, // 30: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	19, // 31: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	24, // 32: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	26, // 33: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	27, // 34: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	27, // 35: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	0,  // 36: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	14, // 37: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	37, // [37:38] is the sub-list for method output_type
-	36, // [36:37] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
+	6,  // 10: drainless.v1.StoreHeartbeat.snapshots:type_name -> drainless.v1.SnapshotReport
+	10, // 11: drainless.v1.StoreHeartbeat.tasks:type_name -> drainless.v1.TaskReport
+	5,  // 12: drainless.v1.StoreHeartbeat.host_contacts:type_name -> drainless.v1.HostContact
+	7,  // 13: drainless.v1.SnapshotReport.snapshots:type_name -> drainless.v1.SnapshotSpace
+	32, // 14: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
+	9,  // 15: drainless.v1.StartTask.copy:type_name -> drainless.v1.SnapshotCopy
+	13, // 16: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
+	14, // 17: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
+	16, // 18: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	21, // 19: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	22, // 20: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	23, // 21: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	24, // 22: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	26, // 23: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	29, // 24: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	18, // 25: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	11, // 26: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
+	8,  // 27: drainless.v1.StoreCommand.start_task:type_name -> drainless.v1.StartTask
+	30, // 28: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	30, // 29: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
+	17, // 30: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	19, // 31: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	20, // 32: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	25, // 33: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	27, // 34: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	28, // 35: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	28, // 36: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	0,  // 37: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	15, // 38: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	38, // [38:39] is the sub-list for method output_type
+	37, // [37:38] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -2848,11 +2949,12 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreMessage_SavedPosition)(nil),
 	}
 	file_internal_rpc_nodepb_store_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_rpc_nodepb_store_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_rpc_nodepb_store_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_rpc_nodepb_store_proto_msgTypes[8].OneofWrappers = []any{
 		(*StartTask_CutId)(nil),
 		(*StartTask_Copy)(nil),
 	}
-	file_internal_rpc_nodepb_store_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_rpc_nodepb_store_proto_msgTypes[15].OneofWrappers = []any{
 		(*StoreCommand_Admit)(nil),
 		(*StoreCommand_Install)(nil),
 		(*StoreCommand_Delete)(nil),
@@ -2871,7 +2973,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,9 +38,7 @@ type Candidate struct {
 	Cause error
 	// UnplacedVMs is set by Plan, and has those of a blocked host that no other host can take.
 	UnplacedVMs []*placement.Error
-	// PreviousOffer is the host's when Admit selected it, and zero if this Queue has not.
-	PreviousOffer placement.Offer
-	class         placement.Class
+	class       placement.Class
 
 	// These are as of Add or MarkOutOfService, since a reboot may change the host's properties.
 	pool          *poolQueue
@@ -134,7 +132,7 @@ func (s *selection) isDomainFull(c *Candidate) bool {
 func (s *selection) isPoolIdle(p *poolQueue) bool { return p.outOfServiceCount+s.poolCounts[p] == 0 }
 
 func (s *selection) add(c *Candidate) {
-	c.isSelected, c.Cause, c.PreviousOffer = true, nil, c.Offer
+	c.isSelected, c.Cause = true, nil
 	s.selected = append(s.selected, c)
 	s.domainCounts[c.FailureDomain]++
 	s.poolCounts[c.pool]++

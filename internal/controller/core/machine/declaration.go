@@ -87,8 +87,8 @@ func (h *Host) approveDeclaration() {
 	edited.Unapproved, edited.ApprovedMemoryBytes, edited.ApprovedCpuCount = nil, 0, 0
 }
 
-// describeUnapproved says why the host needs an approval, or returns "".
-func (h *Host) describeUnapproved() string {
+// DescribeUnapproved says why the host needs an approval, or returns "".
+func (h *Host) DescribeUnapproved() string {
 	declared := h.Unapproved
 	if declared == nil {
 		return ""

@@ -30,9 +30,18 @@ func (h *Host) FindBlocker() Blocker {
 // HasGuests is a faster FindBlocker().ConcernsGuests().
 func (h *Host) HasGuests() bool { return FindBlocker(h.getGuestFacts()).ConcernsGuests() }
 
+// AwaitsQuorum reports whether only nodes that count as down elsewhere keep the host from a permit.
+func (h *Host) AwaitsQuorum() bool {
+	blocker := h.FindBlocker()
+	return blocker == StoreRequired || blocker == ControllerRequired
+}
+
+// HasPermitForNodes reports whether a store node or a controller counts as down for the host's permit.
+func (h *Host) HasPermitForNodes() bool { return h.permit != nil && len(h.listNodes()) > 0 }
+
 // PredictBlocker returns what FindBlocker would if a wave had emptied the host.
 func (h *Host) PredictBlocker() Blocker {
-	facts := Facts{IsCordoned: true, IsConnected: true, IsConfirmedDown: h.IsConfirmedDown}
+	facts := Facts{IsCordoned: true, IsConnected: true, IsConfirmedDown: h.IsConfirmedDown, HasDomain: h.mayHaveDomains(h.workload.CountDomains())}
 	h.addMachineFacts(&facts, h.registry.isNodeDown)
 	facts.Wave.AwaitsPatch = true
 	return FindBlocker(facts)
@@ -59,7 +68,7 @@ func (h *Host) getGuestFacts() Facts {
 	guests := h.workload.GetGuests()
 	facts := Facts{
 		IsCordoned: h.IsCordoned, IsConnected: h.isConnected, IsConfirmedDown: h.IsConfirmedDown, IsConfirmedInTerm: h.isConfirmedInTerm,
-		HasVMs: guests.BoundCount > 0, HasUnfencedVM: guests.UnfencedName != "", HasDomain: h.mayHaveDomain(),
+		HasVMs: guests.BoundCount > 0, HasUnfencedVM: guests.UnfencedName != "", HasDomain: h.mayHaveDomains(0),
 	}
 	if !facts.IsCordoned || facts.HasVMs {
 		return facts
@@ -194,6 +203,9 @@ func (h *Host) DescribeAbsentNode() string {
 func (h *Host) DescribeBlocker(blocker Blocker) string {
 	switch blocker {
 	case NotCordoned:
+		if h.Unapproved != nil {
+			return "the host takes no VMs, but only until its approval: " + h.DescribeUnapproved()
+		}
 		if h.IsOutOfService() {
 			return "the host takes no VMs, but no drain, wave or `host cordon` keeps it so"
 		}

@@ -17,13 +17,17 @@ import (
 // UnreachableDelay is how long a host may be disconnected before it counts as unreachable. It covers an agent restart and a failover.
 const UnreachableDelay = 3 * time.Second
 
-// Workload is what the rest of the core knows of one host. Only NotifyChange has an effect.
+// Workload is what the rest of the core knows of one host. Only its first two methods have an effect.
 type Workload interface {
 	// NotifyChange follows each change that can affect the host's placement or safety.
 	NotifyChange()
+	// SetReleasingWave records the wave that has reported the host safe.
+	SetReleasingWave(waveID uint64)
 	GetGuests() Guests
 	// DescribeBoundVMs explains a Guests.BoundCount above zero.
 	DescribeBoundVMs() string
+	// CountDomains counts the VMs of Guests.BoundCount that are libvirt's.
+	CountDomains() int
 	GetWaveFacts() WaveFacts
 	// DescribeWithholding explains WaveFacts.IsWithheld.
 	DescribeWithholding() string

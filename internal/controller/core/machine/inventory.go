@@ -20,13 +20,25 @@ func (h *Host) Cordon() {
 
 // CheckUncordon returns why Uncordon is refused, or nil.
 func (h *Host) CheckUncordon(isForced bool) error {
-	if h.Unapproved != nil && !h.IsCordoned && h.WaveId == 0 {
-		return apicall.NewStateError("%s stays cordoned: %s", h.Name, h.describeUnapproved())
-	}
 	if !isForced && (h.GetPermit().IsRebootExpected() || h.node.awaitsPermits()) {
 		return apicall.NewStateError("%s may be about to reboot: %s. If it certainly will not, use --force", h.Name, cmp.Or(h.describeExpectedReboot(), h.describeWait()))
 	}
 	return nil
+}
+
+// CheckApproved returns why Uncordon has not returned the host to service, or nil.
+func (h *Host) CheckApproved() error {
+	if h.Unapproved != nil {
+		return apicall.NewStateError("%s stays cordoned: %s", h.Name, h.DescribeUnapproved())
+	}
+	return nil
+}
+
+// HasWaveCordon reports whether the host's cordon is certainly that of a wave. An operator's can lack HasOperatorCordon if it is from release 58714f6.
+func (h *Host) HasWaveCordon() bool {
+	last := h.member
+	isLeftByWave := last.GetHost().GetPhase() > phaseDone && (!last.StaysCordoned || last.IsCordonInherited)
+	return h.IsCordoned && !h.HasOperatorCordon && (isLeftByWave || h.Maintenance.GetSuspectReason() != "")
 }
 
 // Uncordon is an operator's statement that the machine does not reboot.

@@ -13,13 +13,17 @@ func (h *Host) ApplyLibvirtReport(report *nodepb.LibvirtReport) {
 	h.publish()
 }
 
-func (h *Host) mayHaveDomain() bool {
-	return h.isConnected && (h.libvirt.GetDomainCount() > 0 || h.libvirt.GetError() != "")
+// mayHaveDomains reports whether the host's libvirt may run more than expectedCount domains.
+func (h *Host) mayHaveDomains(expectedCount int) bool {
+	return h.isConnected && (int(h.libvirt.GetDomainCount()) > expectedCount || h.libvirt.GetError() != "")
 }
 
 func (h *Host) describeDomains() string {
 	if h.libvirt.GetError() != "" {
 		return "its agent cannot list libvirt's domains: " + text.TruncateReason(h.libvirt.Error)
+	}
+	if knownCount := h.workload.CountDomains(); knownCount > 0 {
+		return fmt.Sprintf("libvirt runs %d domains on it, of which only %d have drainless disks; migrate or stop the others with virsh", h.libvirt.GetDomainCount(), knownCount)
 	}
 	return fmt.Sprintf("libvirt runs %d domains on it, such as %.100q; migrate or stop them with virsh", h.libvirt.GetDomainCount(), h.libvirt.GetFirstDomainName())
 }

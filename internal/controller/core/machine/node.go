@@ -188,7 +188,12 @@ func (r *Registry) isNodeDown(role pki.Role, name string) bool {
 func (r *Registry) IsStoreRebooting(name string) bool {
 	if n := r.nodes[pki.Identity{Role: pki.RoleStore, Name: name}]; n != nil && r.permits.Len() > 0 {
 		for h := range n.scanStoppingHosts {
-			if h.permit != nil && r.config.Clock.Now().UnixNano()-h.permit.IssueUnixNs < int64(h.workload.GetPatchTimeout()) {
+			// A node that was gone before its permit, or whose host is confirmed down, has failed.
+			absenceTime := n.getStore().GetAbsenceTime()
+			if h.permit == nil || h.IsConfirmedDown || !n.isConnected() && !absenceTime.IsZero() && absenceTime.UnixNano() < h.permit.IssueUnixNs {
+				continue
+			}
+			if r.config.Clock.Now().UnixNano()-h.permit.IssueUnixNs < int64(h.workload.GetPatchTimeout()) {
 				return true
 			}
 		}

@@ -201,5 +201,5 @@ func (h *Host) DescribeMaintenance() string {
 	if reason := h.Maintenance.GetSuspectReason(); reason != "" {
 		return "suspect: " + reason
 	}
-	return cmp.Or(h.describeExpectedReboot(), h.describeWait(), h.describeUnapproved())
+	return cmp.Or(h.describeExpectedReboot(), h.describeWait(), h.DescribeUnapproved())
 }

@@ -29,8 +29,9 @@ func decodeMarkedPermit(mark *nodepb.ReleaseMark) State {
 	if proto.Unmarshal(mark.Permit, &stored) != nil {
 		return State{}
 	}
-	stored.HookRunner = text.TruncateReason(stored.HookRunner)
-	return decodeState(&stored)
+	state := decodeState(&stored)
+	state.HookRunner = text.TruncateReason(state.HookRunner)
+	return state
 }
 
 // lacksReleaseMark reports whether a leader with restored records would assume less of the host than its permit allows.
@@ -88,7 +89,7 @@ func (h *Host) adoptReleaseMark(mark *nodepb.ReleaseMark) {
 	if !marked.IsHeldByWave && !marked.IsRebootExpected() {
 		h.Edit().HasOperatorCordon = true
 	} else if !h.GetPermit().IsHeldByWave {
-		h.EditMaintenance().WaveId, h.EditMaintenance().IsProven = mark.WaveId, false
+		h.workload.SetReleasingWave(mark.WaveId)
 	}
 	h.Apply(Adopted{Marked: marked})
 	h.SetCordoned(true)

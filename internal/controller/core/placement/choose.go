@@ -201,11 +201,18 @@ func (f *Fleet) Choose(v *VM, restrictions Restrictions) (chosen *Host, err erro
 	return chosen, err
 }
 
-// ChooseForRestart is Choose for the next cold start of a VM that still runs.
-func (f *Fleet) ChooseForRestart(v *VM, restrictions Restrictions) (*Host, error) {
+// ChooseForRestart is Choose for the next cold start of a VM that may still run. The memory that it has now counts as free.
+func (f *Fleet) ChooseForRestart(v *VM, restrictions Restrictions) (chosen *Host, err error) {
 	defer func(current *requirement) { v.requirement = current }(v.requirement)
 	f.SetBoot(v, false, nil)
-	return f.Choose(v, restrictions)
+	f.Simulate(func() {
+		f.Release(v)
+		for _, h := range slices.Clone(v.boundHosts) {
+			f.Unbind(v, h)
+		}
+		chosen, err = f.chooseUnreserved(v, restrictions)
+	})
+	return chosen, err
 }
 
 func (f *Fleet) chooseUnreserved(v *VM, restrictions Restrictions) (*Host, error) {

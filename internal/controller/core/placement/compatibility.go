@@ -60,6 +60,8 @@ func (s NetworkSet) listNetworks() (networks []compatibility.Network) {
 type requirement struct {
 	compatibility.VM
 	results map[route]error
+	// key is zero until the first getKey.
+	key uint64
 }
 
 type route struct {
@@ -202,14 +204,3 @@ func (f *Fleet) GetClass(h *Host) Class {
 
 // GetClassVersion returns a number that changes whenever the class of an uncordoned host may have changed.
 func (f *Fleet) GetClassVersion() int { return f.classVersion }
-
-// FindRegression returns why the VMMs of h cannot run some VM of its pool that they could run with previous, or nil.
-func (f *Fleet) FindRegression(h *Host, previous Offer) error {
-	previous.Networks = h.Networks
-	for _, r := range f.runningRequirements[h.Pool] {
-		if err := r.checkOffer(NetworkSet{}, h.Offer); err != nil && r.checkOffer(NetworkSet{}, previous) == nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -14,7 +14,7 @@ func (service Service) CordonHosts(request *apiv1.CordonHostsRequest) (*apiv1.Co
 	return &apiv1.CordonHostsResponse{}, apicall.ApplyToEach(s.requests, request.RequestId, selectHosts, func(h *Host, _ int) {
 		h.Cordon()
 		if member := h.member; member != nil {
-			member.edit().StaysCordoned, member.candidate.StaysCordoned = true, true
+			member.edit().StaysCordoned, member.edit().IsCordonInherited, member.candidate.StaysCordoned = true, false, true
 		}
 	})
 }
@@ -29,7 +29,7 @@ func (service Service) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv
 		}
 		return hosts, err
 	}
-	return &apiv1.UncordonHostsResponse{}, apicall.ApplyToEach(s.requests, request.RequestId, selectHosts, func(h *Host, _ int) {
+	err := apicall.ApplyToEach(s.requests, request.RequestId, selectHosts, func(h *Host, _ int) {
 		for _, v := range h.vms {
 			if a := v.GetAttempt(); a != nil && a.wave != nil && a.source == h && a.State == migrationInProgress {
 				s.environment.RequestCancellation(a)
@@ -43,4 +43,9 @@ func (service Service) UncordonHosts(request *apiv1.UncordonHostsRequest) (*apiv
 		h.Uncordon()
 		s.setWave(h, nil)
 	})
+	hosts, _ := s.machines.FindMachines(request.Names) // An error of the first try is in err.
+	for _, h := range hosts {
+		err = cmp.Or(err, h.CheckApproved())
+	}
+	return &apiv1.UncordonHostsResponse{}, err
 }

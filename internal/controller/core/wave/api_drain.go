@@ -98,6 +98,9 @@ func (s *Scheduler) buildDrainView(w *Wave) *apiv1.Drain {
 			!slices.ContainsFunc(blockers, func(blocker *apiv1.DrainBlocker) bool { return !blocker.NeedsOperator })
 	}
 	view.Blockers = view.Blockers[:min(len(view.Blockers), maxBlockerCount)]
+	if w.patch == nil {
+		view.Problems = view.ListProblems()
+	}
 	return view
 }
 
@@ -116,6 +119,9 @@ func (s *Scheduler) listBlockers(h *Host) []*apiv1.DrainBlocker {
 		}
 		if reason := v.Explain(); reason != "" {
 			needsOperator := v.GetAttempt() == nil && v.Stop == nil && s.getMoveFailures(v).GetIsPermanent()
+			if names := s.listDisconnectingHosts(v); v.isUnplaced && len(names) > 0 {
+				needsOperator, reason = true, "a VM has lost its network by its move to "+text.DescribeNames("host", names, len(names))+", and "+reason
+			}
 			blockers = append(blockers, &apiv1.DrainBlocker{Host: h.Name, VmName: v.Spec.Name, Reason: reason, NeedsOperator: needsOperator})
 		}
 	}
@@ -131,6 +137,8 @@ func (s *Scheduler) listPatchBlockers(member *Member) []*apiv1.DrainBlocker {
 		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: h.DescribeOpenHook(), NeedsOperator: true}}
 	case member.Phase == hostChecking && h.IsConnected() && h.GetPermit().IsSecondReboot:
 		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: h.DescribeSecondReboot()}}
+	case member.Phase == hostChecking && h.IsConnected() && h.Unapproved != nil:
+		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: h.DescribeUnapproved(), NeedsOperator: true}}
 	case member.Phase == hostChecking && h.IsConnected() && h.DescribeAbsentNode() != "":
 		return []*apiv1.DrainBlocker{{Host: h.Name, Reason: h.DescribeAbsentNode()}}
 	}

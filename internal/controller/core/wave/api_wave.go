@@ -145,7 +145,7 @@ func (service Service) StartWave(request *apiv1.StartWaveRequest) (query apicall
 		for _, h := range hosts {
 			if _, isMember := w.patch.members.Get(h.Name); !isMember {
 				s.writes.Flush()
-				stored := &record.WaveHost{WaveId: w.Id, StaysCordoned: h.IsCordoned, Host: &apiv1.WaveHost{Name: h.Name, Phase: hostQueued}}
+				stored := &record.WaveHost{WaveId: w.Id, StaysCordoned: h.IsCordoned, IsCordonInherited: h.HasWaveCordon(), Host: &apiv1.WaveHost{Name: h.Name, Phase: hostQueued}}
 				addSampleVMs(stored, h) // Its only VM may leave as a canary.
 				s.writes.Create(s.addWaveHost(w, stored, h).stored)
 				s.setWave(h, w)
@@ -206,6 +206,7 @@ func (s *Scheduler) buildWaveView(w *Wave) *apiv1.Wave {
 			view.DrainingCount++
 		}
 	}
+	view.Problems, view.IsUnproven = view.ListProblems(), w.countVMProofs() == 0
 	return view
 }
 

@@ -1,6 +1,8 @@
 package wave
 
 import (
+	"slices"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/placement"
 	"drainless/internal/controller/record"
@@ -80,7 +82,7 @@ func (s *Scheduler) newRefusal(v *VM, h *Host) refusal {
 // recordRefusal follows an attempt that its destination would refuse again. A patched host that has
 // never taken a VM gets further attempts, so that its wave fails it.
 func (s *Scheduler) recordRefusal(v *VM, h *Host) {
-	if member := s.getPatchedMember(h); member != nil && !member.stored.HasReceivedVm {
+	if slices.ContainsFunc(h.listPatchedMembers(), func(member *Member) bool { return !member.stored.HasReceivedVm }) {
 		return
 	}
 	if v.Move == nil && v.GetOwnerHost().WaveId != 0 {
@@ -102,7 +104,7 @@ func (s *Scheduler) listExcludedHosts(v *VM) []string {
 
 // failRegressedHost fails a patched host that no VM could prove, if its patch has made it unable to run one.
 func (s *Scheduler) failRegressedHost(member *Member) (hasFailed bool) {
-	err := s.fleet.FindRegression(&member.host.load, member.candidate.PreviousOffer)
+	err := s.fleet.FindRegression(&member.host.load, member.stored.PreviousRequirementKeys)
 	if err != nil {
 		s.cordonSuspect(member.wave, member.host, "no VM can move to the host since its patch: "+err.Error())
 	}

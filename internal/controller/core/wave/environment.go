@@ -28,8 +28,8 @@ type Environment interface {
 	// ScanLatestAttempts yields the attempts that are not archived, newest first.
 	ScanLatestAttempts(yield func(*Attempt) bool)
 
-	// SignSampleDisk returns the configurations of a disk with all of its replicas, preferably one of vmIDs, or nil.
-	SignSampleDisk(vmIDs []uint64) [][]byte
+	// SignSampleDisk returns the configurations of a disk that has a quorum, preferably one of vmIDs, or nil.
+	SignSampleDisk(vmIDs []uint64) (configurations [][]byte, hasDisks bool)
 	// RequestCancellation ends an open attempt unless its source has released the VM.
 	RequestCancellation(a *Attempt)
 	// ReleaseBarrier tells the sources of attempts when to pause.

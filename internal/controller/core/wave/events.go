@@ -49,6 +49,7 @@ func (s *Scheduler) OnVMReconciled(v *VM) {
 		s.releaseGroup(v.group)
 	}
 	s.updateRequirement(v)
+	s.updateReboot(v)
 	s.updateReservation(v)
 	stallReason := v.GetStallReason()
 	if v.HasGuestCrashed {
@@ -57,6 +58,10 @@ func (s *Scheduler) OnVMReconciled(v *VM) {
 	if stallReason != "" && !v.isStallHandled {
 		s.onVMStalled(v, stallReason)
 	}
+	if stallReason == "" && v.isStallHandled {
+		s.RequeueUnplacedVMs() // A drain may use its host again.
+	}
+	v.hasWorked = v.hasWorked || stallReason == "" && v.GetOwnerReport() != nil
 	v.isStallHandled = stallReason != "" && v.GetShownState() != apiv1.VmState_VM_STATE_CRASHED
 	s.updateGuestCrash(v)
 }

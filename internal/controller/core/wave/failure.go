@@ -69,7 +69,7 @@ func (s *Scheduler) hasExhaustedAttempts(v *VM) bool {
 
 // attributeFailure counts a failed attempt of an active VM against the side that caused it, or against both if that is unknown.
 func (s *Scheduler) attributeFailure(v *VM, a *Attempt) {
-	if a.stored.IsCancelRequested {
+	if a.stored.IsCancelRequested || v.Stop != nil {
 		v.SetRetryTime(s.clock.Now().Add(MaxAttemptBackoff))
 		return
 	}
@@ -127,14 +127,12 @@ func (s *Scheduler) countDestinationFailure(a *Attempt) {
 		h.lastFailureUnixNs, h.lastFailureReason = s.clock.Now().UnixNano(), a.Reason
 	}
 	// Failures of unknown side may all be those of one source, unless the host has never taken a VM.
-	member := s.getPatchedMember(h)
-	if member == nil {
-		return
-	}
-	member.edit().FailedArrivalCount, member.edit().FailedArrivalReason = h.serialFailureCount, text.TruncateReason(h.lastFailureReason)
-	if h.serialFailureCount >= member.wave.patch.MaxAttemptCount &&
-		(a.Result.GetFailureSide() == apiv1.FailureSide_FAILURE_SIDE_DESTINATION || a.source.isQueuedInWave()) {
-		s.failDestination(member)
+	for _, member := range h.listPatchedMembers() {
+		member.edit().FailedArrivalCount, member.edit().FailedArrivalReason = h.serialFailureCount, text.TruncateReason(h.lastFailureReason)
+		if h.serialFailureCount >= member.wave.patch.MaxAttemptCount &&
+			(a.Result.GetFailureSide() == apiv1.FailureSide_FAILURE_SIDE_DESTINATION || a.source.isQueuedInWave()) {
+			s.failDestination(member)
+		}
 	}
 }
 
@@ -147,14 +145,16 @@ func (s *Scheduler) recordArrival(v *VM, a *Attempt) {
 	}
 	h.destinationFailures = destinationFailures{}
 	s.UpdatePlacement(h)
-	member := s.getPatchedMember(h)
+	members := h.listPatchedMembers()
 	if a.wave != nil {
 		v.edit().Arrival = &record.WaveArrival{WaveId: a.wave.Id, AttemptId: a.Id, UnixNs: s.clock.Now().UnixNano()}
 		if h.member != nil && h.member.wave == a.wave {
-			member = h.member
+			members = append(members, h.member)
 		}
 	}
-	if member != nil && (!member.stored.HasReceivedVm || member.stored.FailedArrivalCount > 0) {
-		member.edit().HasReceivedVm, member.edit().FailedArrivalCount, member.edit().FailedArrivalReason = true, 0, ""
+	for _, member := range members {
+		if !member.stored.HasReceivedVm || member.stored.FailedArrivalCount > 0 {
+			member.edit().HasReceivedVm, member.edit().FailedArrivalCount, member.edit().FailedArrivalReason = true, 0, ""
+		}
 	}
 }

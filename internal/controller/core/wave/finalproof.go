@@ -2,41 +2,51 @@ package wave
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	apiv1 "drainless/api/v1"
 )
 
-// A wave of one stage can empty all of its hosts before the first one returns, so that no VM tests its patch.
-// It then moves one VM back to its former host, and keeps its last host in hostChecking until that one is proven.
+// A wave can empty all of its hosts before the first one returns, so that no VM tests its patch.
+// It then moves one VM back to its former host, and stays open until that one is proven.
 
-// waitForFinalProof reports whether last, which has passed its health check, must keep its wave open.
-func (s *Scheduler) waitForFinalProof(last *Member) bool {
-	w, patch := last.wave, last.wave.patch
-	if w.hosts.Len() > 1 || w.stored.StageNumber != 1 || patch.unproven.Len() == 0 && w.isRunning() || w.countProvenHosts() > 0 {
-		return false
+// waitForFinalProof reports whether w, which has no host left, must stay open for a proof or for one of its attempts.
+func (s *Scheduler) waitForFinalProof(w *Wave) bool {
+	patch := w.patch
+	needsProof := w.stored.StageNumber != 0 && patch.unproven.Len() > 0 && w.countVMProofs() == 0
+	if patch.finalProofBlocker = nil; w.attempts.Len() == 0 {
+		patch.finalProofVM = nil
 	}
 	if !w.isRunning() {
 		patch.finalProofStart = time.Time{}
-		return patch.unproven.Len() > 0 || w.stored.IsPatchSuspect
+		return needsProof
 	}
-	last.timeoutStart, patch.finalProofStart = s.clock.Now(), cmp.Or(patch.finalProofStart, s.clock.Now())
+	patch.finalProofStart = cmp.Or(patch.finalProofStart, s.clock.Now())
+	timeout := time.Duration(patch.StallTimeoutNs + patch.NoticeTimeoutNs)
+	hasTimedOut := s.clock.Now().Sub(patch.finalProofStart) >= timeout
+	if w.attempts.Len() > 0 && !hasTimedOut && (needsProof || patch.phases[hostDone].Len() == int(w.HostCount)) {
+		return true
+	}
+	if !needsProof {
+		return false
+	}
 	members := patch.unproven.Values()
 	for _, member := range members {
-		if s.checkProof(member); !member.proofStart.IsZero() || member.host.incomingSlotCount > 0 {
+		if !member.proofStart.IsZero() || member.host.incomingSlotCount > 0 {
 			return true
 		}
 	}
-	if s.clock.Now().Sub(patch.finalProofStart) < time.Duration(patch.StallTimeoutNs) {
-		for _, member := range members {
-			if w.attempts.Len() > 0 || s.returnSampleVM(member, member.stored.SampleVmIds) {
-				return true
-			}
-		}
-		if slices.ContainsFunc(members, s.returnFallbackVM) || slices.ContainsFunc(members, s.hasMigratingSampleVM) {
-			return true
-		}
+	member, v := s.findReturningVM(members)
+	switch {
+	case !hasTimedOut && v != nil:
+		s.returnVM(member, v)
+		return true
+	case !hasTimedOut && slices.ContainsFunc(members, s.hasBusySampleVM):
+		return true
+	case v != nil:
+		patch.finalProofBlocker = &apiv1.DrainBlocker{Host: member.Name, Reason: fmt.Sprintf("no VM has proven its patch, since VM %s has not returned to it within %s", v.Spec.Name, timeout)}
 	}
 	for _, member := range members {
 		if member.host.failureCount > 0 {
@@ -49,32 +59,53 @@ func (s *Scheduler) waitForFinalProof(last *Member) bool {
 	return false
 }
 
-// hasMigratingSampleVM reports whether one of the host's sample or fallback VMs has an open attempt, after which it may be able to return.
-func (s *Scheduler) hasMigratingSampleVM(member *Member) bool {
+// hasBusySampleVM reports whether one of the host's sample or fallback VMs has an open attempt or proves another host, after which it may be able to return.
+func (s *Scheduler) hasBusySampleVM(member *Member) bool {
 	return slices.ContainsFunc(slices.Concat(member.stored.SampleVmIds, member.stored.FallbackVmIds), func(id uint64) bool {
-		return s.environment.GetVM(id) != nil && s.environment.GetVM(id).GetAttempt() != nil
+		v := s.environment.GetVM(id)
+		return v != nil && (v.GetAttempt() != nil || v.isProvingItsHost())
 	})
 }
 
-// returnFallbackVM is returnSampleVM for FallbackVmIds. A host that has failed MaxAttemptCount attempts gets no further one.
-func (s *Scheduler) returnFallbackVM(member *Member) bool {
-	return member.host.serialFailureCount < member.wave.patch.MaxAttemptCount && s.returnSampleVM(member, member.stored.FallbackVmIds)
+// isProvingItsHost reports whether a move of the VM could restart the proof of a running wave.
+func (v *VM) isProvingItsHost() bool {
+	return v.IsActive && slices.ContainsFunc(v.GetOwnerHost().listPatchedMembers(), func(member *Member) bool {
+		return member.Proof == proofPending && member.stored.HasReceivedVm && member.wave.isRunning()
+	})
 }
 
-// returnSampleVM reports whether one of vmIDs, which the host ran before, can return to it, and starts that move unless it must wait.
-func (s *Scheduler) returnSampleVM(member *Member, vmIDs []uint64) bool {
-	w, h := member.wave, member.host
-	for _, id := range vmIDs {
-		v := s.environment.GetVM(id)
-		if v == nil || v.GetShownState() != apiv1.VmState_VM_STATE_RUNNING || v.FailedAttemptCount >= w.patch.MaxAttemptCount ||
-			!s.fleet.CanReserve(v.getPlacement(), &h.load) || v.placement.ReducesDomainCount(&h.load) || v.GetOwnerHost().WaveId != 0 {
-			continue
+// findReturningVM returns one of members and a VM that it ran before and can take again, or nil twice. Sample VMs
+// come first. A host that has failed MaxAttemptCount attempts gets no fallback VM.
+func (s *Scheduler) findReturningVM(members []*Member) (*Member, *VM) {
+	for _, usesFallback := range []bool{false, true} {
+		for _, member := range members {
+			vmIDs := member.stored.SampleVmIds
+			if usesFallback && member.host.serialFailureCount < member.wave.patch.MaxAttemptCount {
+				vmIDs = member.stored.FallbackVmIds
+			}
+			for _, id := range vmIDs {
+				if v := s.environment.GetVM(id); v != nil && s.canReturn(v, member) {
+					return member, v
+				}
+			}
 		}
-		isIdle := v.GetAttempt() == nil && s.canBeCanary(v) && v.GetOwnerReport().OutgoingAttemptId == 0
-		if isIdle && s.environment.IsSchedulingEnabled() && !s.waitForFleetSlot(w) && !v.WaitForGrant() && !s.waitForGroupBudget(v, w) && !s.waitForNotice(v, w) {
-			v.StartAttempt(h, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
-		}
-		return true
 	}
-	return false
+	return nil, nil
+}
+
+func (s *Scheduler) canReturn(v *VM, member *Member) bool {
+	destination := &member.host.load
+	return v.IsActive && v.GetShownState() == apiv1.VmState_VM_STATE_RUNNING && v.FailedAttemptCount < member.wave.patch.MaxAttemptCount && !v.isMovedExternally() &&
+		s.fleet.CanReserve(v.getPlacement(), destination) && !v.placement.ReducesDomainCount(destination) && v.GetOwnerHost().WaveId == 0 && member.host.WaveId == 0 &&
+		!v.isProvingItsHost()
+}
+
+// returnVM starts the move of v to the host of member, unless it must wait.
+func (s *Scheduler) returnVM(member *Member, v *VM) {
+	w := member.wave
+	w.patch.finalProofVM = v
+	isIdle := v.GetAttempt() == nil && s.canBeCanary(v) && v.GetOwnerReport().OutgoingAttemptId == 0 && (v.notice == nil || v.notice.wave == w)
+	if isIdle && s.environment.IsSchedulingEnabled() && !s.waitForFleetSlot(w) && !v.WaitForGrant() && !s.waitForGroupBudget(v, w) && !s.waitForNotice(v, w) {
+		v.StartAttempt(member.host, &apiv1.Migration{DrainId: w.Id, Options: w.attemptOptions})
+	}
 }

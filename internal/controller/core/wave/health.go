@@ -1,6 +1,7 @@
 package wave
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ type healthProbe struct {
 	retryTime    time.Time
 	// isShutdownScheduled is from the last reply, which is then no failure.
 	isShutdownScheduled bool
+	// lacksSampleDisk is set while there are disks, and none has a quorum.
+	lacksSampleDisk bool
 }
 
 // addSampleVMs gives stored one of the host's VMs for each VMM, accelerator and CPU model that it lacks.
@@ -70,6 +73,8 @@ func (s *Scheduler) findHealthCause(member *Member) string {
 		return h.DescribeSecondReboot()
 	case h.GetPermit().IsRebootPending:
 		return "waiting for the host to reboot"
+	case h.Unapproved != nil:
+		return "waiting for the host's approval: " + h.DescribeUnapproved()
 	case s.clock.Now().Sub(h.GetConnectTime()) < healthPeriod || s.clock.Now().Sub(member.checkStart) < healthPeriod:
 		return "waiting for the host to stay connected for the health period"
 	case !s.environment.IsWarm():
@@ -92,25 +97,48 @@ func (s *Scheduler) advanceHealthCheck(member *Member) {
 		// A machine without an agent cannot answer CheckHealth.
 		*probe = healthProbe{connectionCount: h.GetConnectionCount(), hasPassed: h.IsAgentless()}
 	}
+	if s.hasLostItsMemory(member) {
+		*probe = healthProbe{failureCount: maxProbeFailureCount, failure: fmt.Sprintf("the host has %d MiB of memory, less than any of its former VMs needs", h.MemoryBytes>>20)}
+	}
 	switch {
 	case probe.hasPassed:
-		if !s.waitForFinalProof(member) {
-			s.returnToService(member)
-		}
+		s.returnToService(member)
 	case probe.failureCount >= maxProbeFailureCount:
 		reason := "the health check failed: " + probe.failure
 		s.cordonSuspect(member.wave, h, reason)
 		s.failWaveHost(member, reason)
 	case probe.commandID == 0 && s.clock.IsDeadlineReached(probe.retryTime):
-		probe.commandID = s.environment.NewCommandID()
-		h.Send(&nodepb.HostCommand{CommandId: probe.commandID, Body: &nodepb.HostCommand_CheckHealth{CheckHealth: s.buildHealthCheck(member)}})
+		s.sendHealthCheck(member)
 	}
 }
 
-// buildHealthCheck names only a disk with all of its replicas, so that a store outage fails no host.
+// sendHealthCheck names only a disk that has a quorum, so that a store outage fails no host.
+func (s *Scheduler) sendHealthCheck(member *Member) {
+	probe, check := &member.probe, s.buildHealthCheck(member)
+	var hasDisks bool
+	check.Segments, hasDisks = s.environment.SignSampleDisk(member.stored.SampleVmIds)
+	if probe.lacksSampleDisk = hasDisks && len(check.Segments) == 0; probe.lacksSampleDisk {
+		probe.retryTime = s.clock.Now().Add(probeRetryDelay)
+		return
+	}
+	probe.commandID = s.environment.NewCommandID()
+	member.host.Send(&nodepb.HostCommand{CommandId: probe.commandID, Body: &nodepb.HostCommand_CheckHealth{CheckHealth: check}})
+}
+
+// hasLostItsMemory reports whether the host had VMs, and now has less memory than each of them needs.
+func (s *Scheduler) hasLostItsMemory(member *Member) (hasLost bool) {
+	for _, id := range slices.Concat(member.stored.SampleVmIds, member.stored.FallbackVmIds) {
+		if v := s.environment.GetVM(id); v != nil {
+			if hasLost = v.Spec.MemoryBytes > member.host.MemoryBytes; !hasLost {
+				return false
+			}
+		}
+	}
+	return hasLost
+}
+
 func (s *Scheduler) buildHealthCheck(member *Member) *nodepb.CheckHealth {
 	check := &nodepb.CheckHealth{PreviousNetworks: member.stored.PreviousNetworks, Specs: member.stored.SampleSpecs}
-	check.Segments = s.environment.SignSampleDisk(member.stored.SampleVmIds)
 	for _, id := range member.stored.SampleVmIds {
 		// Release 1396873 stored only the ids.
 		if v := s.environment.GetVM(id); v != nil && len(member.stored.SampleSpecs) == 0 {

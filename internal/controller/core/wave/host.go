@@ -26,6 +26,8 @@ type Host struct {
 	destinationFailures
 	// member is nil unless the host remains in a wave that has a policy.
 	member *Member
+	// doneMembers are its entries in hostDone.
+	doneMembers []*Member
 	// incomingSlotCount counts the attempts to it that occupy a slot, and limitedVMs wait for one to end.
 	incomingSlotCount int
 	limitedVMs        []*VM
@@ -69,6 +71,16 @@ func (h *Host) NotifyChange() {
 // GetGuests implements machine.Workload.
 func (h *Host) GetGuests() machine.Guests {
 	return machine.Guests{BoundCount: len(h.vms), UnfencedName: h.GetUnfencedVMName(), Reports: h.GetReports()}
+}
+
+// CountDomains implements machine.Workload.
+func (h *Host) CountDomains() (domainCount int) {
+	for _, v := range h.vms {
+		if v.Spec.GetLibvirt() != nil {
+			domainCount++
+		}
+	}
+	return domainCount
 }
 
 // DescribeBoundVMs implements machine.Workload.

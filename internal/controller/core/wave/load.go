@@ -24,7 +24,7 @@ func (s *Scheduler) Load(records []record.Record) error {
 		}
 		upgradeWaveHost(w, value)
 		s.guardEndedMember(s.addWaveHost(w, value, h))
-		if value.Host.Phase == hostDone && h.Maintenance.GetWaveId() == w.Id {
+		if value.Host.Phase == hostDone && (h.Maintenance.GetWaveId() == w.Id || w.EndUnixNs == 0 && value.FailedArrivalCount > 0) {
 			h.failureCount, h.serialFailureCount, h.lastFailureReason = int(value.FailedArrivalCount), value.FailedArrivalCount, value.FailedArrivalReason
 		}
 	}

@@ -26,12 +26,9 @@ const (
 	crashReportTimeout = 10 * time.Second
 )
 
-// getPatchedMember returns the host's entry in the open wave that has returned it to service, or nil.
-func (s *Scheduler) getPatchedMember(h *Host) *Member {
-	if member := s.getReleasingMember(h); member != nil && member.Phase == hostDone && member.wave.EndUnixNs == 0 {
-		return member
-	}
-	return nil
+// listPatchedMembers returns the host's entries in the open waves that have returned it to service.
+func (h *Host) listPatchedMembers() []*Member {
+	return slices.DeleteFunc(slices.Clone(h.doneMembers), func(member *Member) bool { return member.wave.EndUnixNs != 0 })
 }
 
 func (s *Scheduler) listOpenPatchWaves() (waves []*Wave) {
@@ -102,7 +99,7 @@ func (s *Scheduler) OnVMLost(v *VM, a *Attempt) {
 	if a != nil && a.destination != nil && a.Result.GetOutcome() == apiv1.AttemptOutcome_ATTEMPT_OUTCOME_COMPLETED {
 		h = a.destination
 	}
-	if w := s.findResponsibleDrain(v, a, h); w != nil {
+	for _, w := range s.listResponsibleDrains(v, a, h) {
 		s.countLoss(w, &apiv1.LostVm{Name: v.Spec.Name, Host: h.Name})
 	}
 	for _, w := range s.listOpenPatchWaves() {
@@ -123,18 +120,16 @@ func (s *Scheduler) OnVMLost(v *VM, a *Attempt) {
 	}
 }
 
-// findResponsibleDrain returns the open plain drain that must report the loss of v on h, or nil.
-func (s *Scheduler) findResponsibleDrain(v *VM, a *Attempt, h *Host) *Wave {
-	w := s.getWave(h.WaveId)
-	if a != nil && a.wave != nil {
-		w = a.wave
-	} else if mover := s.getWave(v.Arrival.GetWaveId()); w == nil && mover != nil && s.hasJustMoved(mover, v, s.getEarliestLossTime(v, h)) {
-		w = mover
+// listResponsibleDrains returns the open plain drains that must report the loss of v on h.
+func (s *Scheduler) listResponsibleDrains(v *VM, a *Attempt, h *Host) []*Wave {
+	waves := []*Wave{s.getWave(h.WaveId)}
+	if a != nil {
+		waves = sliceset.Add(waves, a.wave)
 	}
-	if w == nil || w.patch != nil || w.EndUnixNs != 0 {
-		return nil
+	if mover := s.getWave(v.Arrival.GetWaveId()); mover != nil && s.hasJustMoved(mover, v, s.getEarliestLossTime(v, h)) {
+		waves = sliceset.Add(waves, mover)
 	}
-	return w
+	return slices.DeleteFunc(waves, func(w *Wave) bool { return w == nil || w.patch != nil || w.EndUnixNs != 0 })
 }
 
 func (s *Scheduler) countLoss(w *Wave, lost *apiv1.LostVm) {
@@ -149,13 +144,37 @@ func (s *Scheduler) countLoss(w *Wave, lost *apiv1.LostVm) {
 	stored.LostVms = stored.LostVms[:min(len(stored.LostVms), maxListedLossCount)]
 }
 
-// onVMStalled halts the waves whose move or patch may have caused the stall.
+// onVMStalled charges the stall to the drains and waves whose move or patch may have caused it, and halts those waves.
 func (s *Scheduler) onVMStalled(v *VM, reason string) {
 	h := v.GetOwnerHost()
-	for _, w := range s.listOpenPatchWaves() {
-		if hasJustMoved := s.hasJustMoved(w, v, s.clock.Now()); hasJustMoved || h.isPatchedBy(w) {
-			s.haltOnVMFailure(w, h, hasJustMoved || !h.Maintenance.GetIsProven(), fmt.Sprintf("VM %s has stalled on %s: %s", v.Spec.Name, h.Name, text.TruncateReason(reason)))
+	for _, w := range s.listResponsibleDrains(v, v.GetAttempt(), h) {
+		if s.hasJustMoved(w, v, s.clock.Now()) {
+			w.recordStall(v)
 		}
+	}
+	for _, w := range s.listOpenPatchWaves() {
+		hasJustMoved, isPatched := s.hasJustMoved(w, v, s.clock.Now()), h.isPatchedBy(w)
+		// A new leader cannot date a stall, and one from before the wave must not halt the evacuation of its host.
+		if hasJustMoved || isPatched || v.hasWorked && w.hasTouched(h) {
+			w.recordStall(v)
+			s.haltOnVMFailure(w, h, hasJustMoved || isPatched && !h.Maintenance.GetIsProven(),
+				fmt.Sprintf("VM %s has stalled on %s: %s", v.Spec.Name, h.Name, text.TruncateReason(reason)))
+		}
+	}
+}
+
+func (w *Wave) recordStall(v *VM) {
+	if ids := w.stored.StalledVmIds; len(ids) < maxListedLossCount && !slices.Contains(ids, v.Spec.Id) {
+		w.edit().StalledVmIds = append(w.stored.StalledVmIds, v.Spec.Id)
+	}
+}
+
+// onAttemptUnresolvable halts the attempt's wave, since only an operator can make its VM run again.
+func (s *Scheduler) onAttemptUnresolvable(a *Attempt) {
+	if w := a.wave; w.patch != nil && w.EndUnixNs == 0 && a.destination != nil && !a.hasHaltedWave {
+		a.hasHaltedWave = true
+		s.haltOnVMFailure(w, a.destination, a.destination.isPatchedBy(w),
+			fmt.Sprintf("VM %s is paused by the unresolvable migration %s to %s", a.VmName, text.FormatID(a.Id), a.Destination))
 	}
 }
 
@@ -213,6 +232,9 @@ func (s *Scheduler) checkPatchedHosts(w *Wave) {
 	for _, h := range s.listDisconnectedPatchedHosts(w) {
 		switch {
 		case h.IsCordoned && len(h.vms) == 0:
+		case h.IsRemoved:
+			s.cordonSuspect(w, h, h.Name+" has stopped since its patch, and was removed")
+			s.writes.Flush()
 		case s.environment.IsWarm() && !s.environment.MayHaveDeferredHellos() && s.clock.Now().Sub(h.GetUnreachableTime())+machine.UnreachableDelay >= limit:
 			reason := fmt.Sprintf("%s has been disconnected for %s since its patch", h.Name, limit)
 			if len(h.vms) == 0 {
@@ -235,7 +257,7 @@ func (s *Scheduler) IsWatchedHost(h *Host) bool {
 // listDisconnectedPatchedHosts covers the wave's hosts that are done, and those of other waves of its rollout that are no suspects yet.
 func (s *Scheduler) listDisconnectedPatchedHosts(w *Wave) (hosts []*Host) {
 	for _, member := range w.patch.phases[hostDone].Values() {
-		if h := member.host; !h.IsConnected() && !h.IsRemoved {
+		if h := member.host; !h.IsConnected() {
 			hosts = append(hosts, h)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"drainless/internal/controller/core/text"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 )
 
 // Member is one host's progress in one wave. Its phase, stage and proof change only through updateMember.
@@ -26,6 +27,8 @@ type Member struct {
 	checkStart time.Time
 	// proofStart is since when it has run a migrated VM, or zero.
 	proofStart time.Time
+	// firstProofStart is the first proofStart since its wave began to run, or since the host last had no VM.
+	firstProofStart time.Time
 }
 
 func (m *Member) edit() *record.WaveHost { return writes.Edit(m.wave.writes, m.stored) }
@@ -39,8 +42,10 @@ func (s *Scheduler) addWaveHost(w *Wave, stored *record.WaveHost, h *Host) *Memb
 	return member
 }
 
-// staysCordoned reports whether the host has a cordon that is not the wave's.
-func (m *Member) staysCordoned() bool { return m.stored.StaysCordoned || m.host.HasOperatorCordon }
+// staysCordoned reports whether the host has a cordon that its patch does not end.
+func (m *Member) staysCordoned() bool {
+	return m.stored.StaysCordoned && !m.stored.IsCordonInherited || m.host.HasOperatorCordon
+}
 
 func (m *Member) addToIndexes() {
 	patch := m.wave.patch
@@ -59,6 +64,9 @@ func (m *Member) addToIndexes() {
 	if m.Phase < hostDone {
 		m.host.member = m
 		m.host.JoinWave(m.stored)
+	}
+	if m.Phase == hostDone {
+		m.host.doneMembers = append(m.host.doneMembers, m)
 	}
 	if m.Phase == hostDraining {
 		patch.lastRank++
@@ -79,6 +87,7 @@ func (m *Member) removeFromIndexes() {
 	} else if isOutOfService(m.Phase) {
 		patch.queue.MarkEnded(&m.candidate)
 	}
+	m.host.doneMembers = sliceset.Remove(m.host.doneMembers, m)
 	if m.host.member == m {
 		m.host.member = nil
 	}
@@ -123,11 +132,11 @@ func (s *Scheduler) endWaveHost(member *Member, phase apiv1.WaveHostPhase, reaso
 
 func (s *Scheduler) returnToService(member *Member) {
 	h := member.host
-	h.Apply(machine.Returned{StaysCordoned: member.staysCordoned()})
+	h.Apply(machine.Returned{StaysCordoned: member.staysCordoned() && !member.stored.IsPermitNew})
 	maintenance := h.EditMaintenance()
 	maintenance.WaveId, maintenance.IsProven, maintenance.SuspectReason = member.wave.Id, false, ""
 	h.Edit().Rollout, h.destinationFailures = member.wave.patch.Rollout, destinationFailures{}
-	member.edit().HasReceivedVm, member.timeoutStart, member.proofStart = false, s.clock.Now(), time.Time{}
+	member.edit().HasReceivedVm, member.timeoutStart, member.proofStart, member.firstProofStart = false, s.clock.Now(), time.Time{}, time.Time{}
 	member.edit().FailedArrivalCount, member.edit().FailedArrivalReason = 0, ""
 	s.endWaveHost(member, hostDone, "")
 	h.SetCordoned(member.staysCordoned())
@@ -144,8 +153,11 @@ func (s *Scheduler) failWaveHost(member *Member, reason string) {
 	w := member.wave
 	s.config.Logger.Warn("a host has failed in a wave", "wave_id", text.FormatID(w.Id), "host", member.Name, "reason", reason)
 	s.endWaveHost(member, hostFailed, reason)
-	if w.edit().ChargedFailureCount++; w.stored.ChargedFailureCount > w.patch.GetFailureBudget() {
+	if w.edit().ChargedFailureCount++; w.stored.ChargedFailureCount > w.patch.GetFailureBudget() && w.hosts.Len() > 0 {
 		s.haltWave(w, fmt.Sprintf("the failure budget of %d is exceeded; the last host to fail was %s: %s", w.patch.GetFailureBudget(), member.Name, member.Reason))
+	}
+	if failed, hostCount := w.listStageFailures(member.Stage); member.Stage != 0 && len(failed) == (hostCount+1)/2 {
+		s.failStage(w, failed, hostCount)
 	}
 }
 

@@ -103,12 +103,15 @@ func (s *Scheduler) updateWaveEntry(v *VM, w *Wave) {
 // updateReservation frees the reservation of a VM that no drain is about to move, and
 // keeps room for one whose attempt has just failed.
 func (s *Scheduler) updateReservation(v *VM) {
-	if v.waveEntry.wave == nil {
+	switch w := v.waveEntry.wave; {
+	case v.isRebooting:
+		s.reserveRestart(v)
+	case w == nil:
 		if !s.isAwaitingSource(v) {
 			s.releaseReservation(v)
 		}
-	} else if v.waveEntry.source == nil && v.waveEntry.wave.isRunning() && v.placement.GetReservation() == nil {
-		_, _ = s.reserveDestination(v, v.waveEntry.wave)
+	case v.waveEntry.source == nil && w.isRunning() && v.placement.GetReservation() == nil:
+		_, _ = s.reserveDestination(v, w)
 	}
 }
 
@@ -204,6 +207,11 @@ func (s *Scheduler) startWaveAttempt(v *VM, source *Host, w *Wave) {
 	if err := s.CheckVMOptions(v, w.attemptOptions); err != nil {
 		v.SetFailureReason(err.Error())
 		s.editMoveFailures(v).IsPermanent = true
+		v.Queue()
+		return
+	}
+	if v.notice != nil && v.notice.wave != w {
+		v.withdrawNotice()
 		v.Queue()
 		return
 	}

@@ -18,6 +18,8 @@ const (
 	// noticeCheckInterval bounds how long a notice outlives its wave, and so keeps its group's budget.
 	noticeCheckInterval = time.Second
 	maxNoticeTimeout    = time.Hour
+	// runnerTimeout is how long a notice runner counts as alive after its last call.
+	runnerTimeout = 10 * time.Second
 )
 
 // notice announces a VM's move in a wave. It is not stored, so a new leader repeats it.
@@ -59,7 +61,13 @@ func (s *Scheduler) waitForNotice(v *VM, w *Wave) bool {
 		v.QueueAt(s.clock.Now().Add(noticeCheckInterval))
 	}
 	n := v.notice
-	if n.startTime.IsZero() {
+	if runnerDeadline := w.exchangeTime.Add(runnerTimeout); n.startTime.IsZero() && !s.clock.IsDeadlineReached(runnerDeadline) {
+		// The runner may still have the hook of a peer's withdrawn notice.
+		v.isLimited = true
+		v.SetWait(lifecycle.NewWait(lifecycle.WaitForNotice, "its notice hook has not started yet"))
+		v.QueueAt(runnerDeadline)
+		return true
+	} else if n.startTime.IsZero() {
 		v.SetWait(lifecycle.NewWait(lifecycle.WaitForNotice, fmt.Sprintf("no runner has taken its notice; `wave resume %s --notice-hook` starts one", text.FormatID(w.Id))))
 		return true
 	}
@@ -83,16 +91,20 @@ func (s *Scheduler) updateNotice(v *VM) {
 	if n == nil {
 		return
 	}
-	isCurrent := !v.IsDeleted() && v.IsActive && v.Owner.AttemptId == n.ownerAttemptID && n.wave.isRunning()
+	isCurrent := !v.IsDeleted() && v.IsActive && v.Owner.AttemptId == n.ownerAttemptID && n.wave.isRunning() && n.wave.EndUnixNs == 0
 	switch {
 	case isCurrent && (v.GetAttempt() != nil || s.GetDrainingWave(v) == n.wave):
-	case isCurrent && !n.wave.patch.finalProofStart.IsZero():
+	case isCurrent && n.wave.patch.finalProofVM == v:
 		// The VM's host is not in the wave, whose end therefore does not queue the VM.
 		v.QueueAt(s.clock.Now().Add(noticeCheckInterval))
 	default:
-		n.wave.openNotices.Delete(n.id)
-		v.notice = nil
+		v.withdrawNotice()
 	}
+}
+
+func (v *VM) withdrawNotice() {
+	v.notice.wave.openNotices.Delete(v.notice.id)
+	v.notice = nil
 }
 
 // ExchangeWaveNotices implements the operator API.
@@ -105,6 +117,7 @@ func (service Service) ExchangeWaveNotices(request *apiv1.ExchangeWaveNoticesReq
 	if !w.patch.SendsNotices {
 		return nil, apicall.NewStateError("wave %s was started without notices", text.FormatID(w.Id))
 	}
+	w.exchangeTime = s.clock.Now()
 	for index, id := range slices.Concat(request.RunningIds, request.FinishedIds) {
 		n, _ := w.openNotices.Get(id)
 		isFinished := index >= len(request.RunningIds)

@@ -63,6 +63,9 @@ type patchState struct {
 	idleStart time.Time
 	// finalProofStart is since when waitForFinalProof has waited, or zero.
 	finalProofStart time.Time
+	// finalProofVM is the VM that is about to return for that proof, and finalProofBlocker is set if none has in time. Both may be nil.
+	finalProofVM      *VM
+	finalProofBlocker *apiv1.DrainBlocker
 }
 
 func getAdmissionLimits(policy *apiv1.WavePolicy) admission.Limits {
@@ -126,7 +129,7 @@ func (s *Scheduler) setWaveState(w *Wave, state apiv1.WaveState, reason string) 
 
 func (s *Scheduler) reconcilePatch(w *Wave) {
 	patch := w.patch
-	if w.hosts.Len() == 0 {
+	if w.EndUnixNs != 0 {
 		return
 	}
 	if w.stored.State == waveAborted {
@@ -161,6 +164,9 @@ func (s *Scheduler) checkWave(w *Wave) {
 			return a.destination.Maintenance.GetSuspectReason() != "" || w.stored.IsPatchSuspect && a.destination.isPatchedBy(w)
 		})
 	}
+	if w.hosts.Len() == 0 && !s.waitForResult(w) {
+		s.endWave(w)
+	}
 }
 
 // releaseHosts ends the hosts of an aborted wave.
@@ -170,7 +176,7 @@ func (s *Scheduler) releaseHosts(w *Wave) {
 		switch member := h.member; {
 		case member.Phase > hostDraining:
 			reason += " after the host was reported safe, so it stays cordoned"
-		case member.Phase == hostDraining && !member.staysCordoned() && member.stored.SafeBootId == 0 && h.Maintenance.GetSuspectReason() == "" && !h.GetPermit().IsOpen():
+		case member.Phase == hostDraining && !member.staysCordoned() && !member.stored.StaysCordoned && member.stored.SafeBootId == 0 && h.Maintenance.GetSuspectReason() == "" && !h.GetPermit().IsOpen():
 			h.SetCordoned(false)
 		}
 		s.skipWaveHost(h, reason)
@@ -187,6 +193,25 @@ func (s *Scheduler) admitHosts(w *Wave) {
 		s.admitHost(member)
 		w.patch.idleStart = time.Time{}
 	}
+	if member := w.patch.findAwaitedPermitHolder(); member != nil {
+		s.admitHost(member)
+	}
+}
+
+// findAwaitedPermitHolder returns a queued host that is out of service already, and
+// whose permit may be why no admitted host can get one, or nil. No limit may keep it queued.
+func (p *patchState) findAwaitedPermitHolder() (holder *Member) {
+	draining := p.phases[hostDraining].Values()
+	if len(draining) == 0 || p.countOutOfService() > len(draining) || slices.ContainsFunc(draining, func(member *Member) bool { return !member.host.AwaitsQuorum() }) {
+		return nil
+	}
+	p.phases[hostQueued].Scan(func(_ string, member *Member) bool {
+		if h := member.host; h.HasPermitForNodes() && len(h.vms) == 0 && h.IsConnected() && h.PredictBlocker().AllowsPermit() {
+			holder = member
+		}
+		return holder == nil
+	})
+	return holder
 }
 
 // checkQueueProgress fails the queued hosts whose VMs have nowhere to go, once nothing in progress can change that.
@@ -216,6 +241,9 @@ func (s *Scheduler) admitHost(member *Member) {
 	}
 	addSampleVMs(member.stored, h)
 	s.recordPreviousNetworks(member)
+	if len(member.stored.PreviousRequirementKeys) == 0 { // A retry may find the host as a bad patch has left it.
+		member.edit().PreviousRequirementKeys = s.fleet.ListRequirementKeys(&h.load)
+	}
 	member.edit().Host.DrainUnixNs, member.timeoutStart = s.clock.Now().UnixNano(), s.clock.Now()
 	s.setPhase(member, hostDraining)
 	h.SetCordoned(true)
@@ -254,7 +282,8 @@ func (s *Scheduler) checkDrainProgress(member *Member) {
 	h, patch := member.host, member.wave.patch
 	// An empty host may be waiting for the store node or the controller of a host that is being patched.
 	awaitsOtherHost := !h.HasGuests() &&
-		(patch.countOutOfService() > patch.phases[hostDraining].Len() || patch.unresponsiveHost != nil || len(patch.gatingHosts) > 0 || h.IsHookReported())
+		(patch.countOutOfService() > patch.phases[hostDraining].Len() || patch.unresponsiveHost != nil || len(patch.gatingHosts) > 0 || h.IsHookReported() ||
+			h.AwaitsQuorum() && s.isOtherWavePatching(member.wave))
 	switch stallTimeout := time.Duration(patch.StallTimeoutNs); {
 	case awaitsOtherHost || slices.ContainsFunc(h.vms, (*VM).isAboutToMove):
 		member.timeoutStart = s.clock.Now()
@@ -264,6 +293,13 @@ func (s *Scheduler) checkDrainProgress(member *Member) {
 	case s.clock.Now().Sub(member.timeoutStart) >= stallTimeout:
 		s.failWaveHost(member, fmt.Sprintf("no progress for %s: %s", stallTimeout, s.explainWaveHost(member)))
 	}
+}
+
+// isOtherWavePatching reports whether a wave other than w has a permit that ends by its patch timeout.
+func (s *Scheduler) isOtherWavePatching(w *Wave) bool {
+	return slices.ContainsFunc(s.listOpenPatchWaves(), func(other *Wave) bool {
+		return other != w && other.isRunning() && other.patch.countOutOfService() > other.patch.phases[hostDraining].Len()
+	})
 }
 
 // explainWaveHost says why a host has ended, or what it waits for.
@@ -287,8 +323,8 @@ func (s *Scheduler) explainWaveHost(member *Member) string {
 		return "waiting for the acknowledgement of its patch"
 	case member.probe.isShutdownScheduled && member.probe.connectionCount == h.GetConnectionCount():
 		return "waiting for the shutdown that is scheduled on the host"
-	case member.probe.hasPassed && s.findHealthCause(member) == "":
-		return "waiting for another patched host to run a migrated VM for the health period"
+	case member.probe.lacksSampleDisk && s.findHealthCause(member) == "":
+		return "waiting for a disk that has a quorum, with which to check the host's connection to the store"
 	}
 	return cmp.Or(s.findHealthCause(member), "waiting for the host to pass its health check")
 }

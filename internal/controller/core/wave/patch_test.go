@@ -127,7 +127,8 @@ func TestLaterWaveOfARolloutPrefersPatchedHosts(t *testing.T) {
 	c.RestartController(0)
 	c.StartWave(policy, "host-1")
 	c.WaitForWave(coretest.WaveFinished)
-	require.EqualValues(t, 4, c.GetHost("host-5").VmCount)
+	require.Len(t, slices.DeleteFunc(c.ListMigrations(&apiv1.ListMigrationsRequest{}), func(m *apiv1.Migration) bool { return m.Destination != "host-5" }), 4)
+	require.EqualValues(t, 1, c.GetHost("host-1").VmCount, "one VM has returned to prove the patch")
 }
 
 func TestPreferenceEndsWithAWaveThatNamesNoRollout(t *testing.T) {

@@ -54,9 +54,15 @@ func (s *Scheduler) markMemberSafe(member *Member) {
 	}
 	member.edit().Host.SafeUnixNs, member.edit().SafeBootId, member.timeoutStart = s.clock.Now().UnixNano(), h.BootId, s.clock.Now()
 	w.edit().Drain.EmptiedHostCount++
-	h.EditMaintenance().WaveId, h.EditMaintenance().IsProven = w.Id, false
+	member.edit().IsPermitNew = member.stored.IsPermitNew || !h.GetPermit().IsBootReleased
+	h.SetReleasingWave(w.Id)
 	h.Apply(machine.Issued{BootID: h.BootId, UnixNs: member.SafeUnixNs, IsForWave: true, SkipsReboot: w.patch.SkipsReboot, NeedsAcknowledgement: w.patch.NeedsAcknowledgement})
 	s.setPhase(member, hostSafe)
+}
+
+// SetReleasingWave implements machine.Workload.
+func (h *Host) SetReleasingWave(waveID uint64) {
+	h.EditMaintenance().WaveId, h.EditMaintenance().IsProven = waveID, false
 }
 
 // GetWaveFacts returns the zero value unless the host remains in a wave with a policy.

@@ -86,7 +86,8 @@ func (s *Scheduler) getRestrictions(placed *placement.VM) placement.Restrictions
 	v := s.environment.GetVM(placed.Spec.Id)
 	failures := s.getMoveFailures(v)
 	return placement.Restrictions{
-		AvoidedHosts: v.FailedDestinations, ExcludedHosts: append(s.listExcludedHosts(v), failures.GetExcludedDestinations()...), IsPinned: failures.GetIsPermanent(),
+		AvoidedHosts: v.FailedDestinations, ExcludedHosts: slices.Concat(s.listExcludedHosts(v), failures.GetExcludedDestinations(), s.listDisconnectingHosts(v)),
+		IsPinned: failures.GetIsPermanent(),
 	}
 }
 
@@ -177,10 +178,4 @@ func (s *Scheduler) RequeueUnplacedVMs() {
 		}
 		s.unplacedVMs, s.isUnplacedRetryScheduled = nil, false
 	})
-}
-
-// CheckRestart returns why no host could start the VM once it has stopped, or nil.
-func (s *Scheduler) CheckRestart(v *VM) error {
-	_, err := s.fleet.ChooseForRestart(v.getPlacement(), placement.Restrictions{ExcludedHosts: v.ListCopyHosts()})
-	return err
 }

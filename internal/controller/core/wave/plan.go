@@ -62,7 +62,7 @@ func (service Service) PreparePlan(request *apiv1.PlanWaveRequest) (*Planner, er
 		}
 		blockers := s.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
 		if plan.Blockers = append(plan.Blockers, blockers...); len(blockers) == 0 {
-			sources, p.candidates = append(sources, &h.load), append(p.candidates, &admission.Candidate{StaysCordoned: h.IsOutOfService()})
+			sources, p.candidates = append(sources, &h.load), append(p.candidates, &admission.Candidate{StaysCordoned: h.IsOutOfService() && !h.HasWaveCordon()})
 		}
 	}
 	p.fleet, sources = s.fleet.Clone(sources)

@@ -1,6 +1,7 @@
 package wave
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,6 +48,11 @@ func (w *Wave) countProvenHosts() int {
 		return provenCount - w.patch.noVMCount
 	}
 	return provenCount
+}
+
+// countVMProofs is countProvenHosts without the hosts that no VM could reach.
+func (w *Wave) countVMProofs() int {
+	return int(w.stored.InheritedProvenCount) + w.patch.phases[hostDone].Len() - w.patch.unproven.Len() - w.patch.noVMCount
 }
 
 // hasQueuedVMs reports whether a VM may yet prove the patch. Until then a health check alone widens no stage.
@@ -119,14 +125,28 @@ func (p *patchState) describeMissingProofs(names []string) string {
 	return fmt.Sprintf("waiting for %s to run a migrated VM for %s", text.DescribeNames("host", names, len(names)), time.Duration(p.HealthPeriodNs))
 }
 
-// beginNextStage halts the wave instead if half of the current stage has failed.
+// listStageFailures returns the failed hosts of the stage with number, and how many hosts it has or will admit.
+func (w *Wave) listStageFailures(number uint32) (failed []*Member, hostCount int) {
+	if hostCount = w.patch.stageCounts[number]; number == w.stored.StageNumber {
+		hostCount += min(w.getStageRoom(), w.patch.phases[hostQueued].Len())
+	}
+	return slices.DeleteFunc(w.patch.phases[hostFailed].Values(), func(member *Member) bool { return member.Stage != number }), hostCount
+}
+
+// failStage follows the failure of half of a stage. It halts a running or paused wave that has hosts left.
+func (s *Scheduler) failStage(w *Wave, failed []*Member, hostCount int) {
+	s.setPatchSuspect(w, true)
+	if first := failed[0]; w.hosts.Len() > 0 && w.stored.State != waveHalted && w.stored.State != waveAborted {
+		s.setWaveState(w, waveHalted, fmt.Sprintf("%d of the %d hosts of stage %d have failed, such as %s: %s", len(failed), hostCount, first.Stage, first.Name, first.Reason))
+	}
+}
+
+// beginNextStage halts the wave instead if half of the current stage has failed, and one of those since the last resume.
 func (s *Scheduler) beginNextStage(w *Wave) {
 	patch := w.patch
 	number := w.stored.StageNumber
-	failed := slices.DeleteFunc(patch.phases[hostFailed].Values(), func(member *Member) bool { return member.Stage != number })
-	if 2*len(failed) >= patch.stageCounts[number] && len(failed) > 0 && w.stored.ChargedFailureCount > 0 {
-		s.setPatchSuspect(w, true)
-		s.haltWave(w, fmt.Sprintf("%d of the %d hosts of stage %d have failed, such as %s: %s", len(failed), patch.stageCounts[number], number, failed[0].Name, failed[0].Reason))
+	if failed, hostCount := w.listStageFailures(number); len(failed) > 0 && 2*len(failed) >= hostCount && w.stored.ChargedFailureCount > 0 {
+		s.failStage(w, failed, hostCount)
 		return
 	}
 	w.edit().StageNumber, w.edit().StageStartUnixNs = number+1, s.clock.Now().UnixNano()
@@ -142,11 +162,19 @@ func (s *Scheduler) checkProof(member *Member) {
 		report := h.GetReports()[v.Spec.Id]
 		return report.GetState() == copyRunning && report.IsHeld && !v.HasGuestCrashed
 	})
+	if len(h.vms) == 0 || !member.wave.isRunning() {
+		member.firstProofStart = time.Time{}
+	}
+	// One restart of the agent can cost a whole period.
+	timeout := time.Duration(2*member.wave.patch.HealthPeriodNs + member.wave.patch.StallTimeoutNs)
 	switch {
 	case !hasWorkingVM || slices.ContainsFunc(h.vms, func(v *VM) bool { return v.isStallHandled }):
 		member.proofStart = time.Time{}
 	case member.proofStart.Before(h.GetConnectTime()):
-		member.proofStart = s.clock.Now()
+		member.proofStart, member.firstProofStart = s.clock.Now(), cmp.Or(member.firstProofStart, s.clock.Now())
+		if member.proofStart.Sub(member.firstProofStart) >= timeout {
+			s.cordonSuspect(member.wave, h, fmt.Sprintf("it has kept losing its connection or its VM's disks for %s since its patch", timeout))
+		}
 	case s.clock.Now().Sub(member.proofStart) >= time.Duration(member.wave.patch.HealthPeriodNs):
 		h.EditMaintenance().IsProven = true
 		s.setProof(member, proofProven)
@@ -175,7 +203,7 @@ func (s *Scheduler) ensureCanary(member *Member) {
 	for _, allowsFailures := range []bool{false, true} {
 		canary := w.patch.queue.ReserveCanary(&h.load, func(placed *placement.VM) bool {
 			v := s.environment.GetVM(placed.Spec.Id)
-			hasFittingVM = hasFittingVM || !s.hasExhaustedAttempts(v) && !v.HasGuestCrashed
+			hasFittingVM = hasFittingVM || !s.hasExhaustedAttempts(v) && !v.HasGuestCrashed && !v.isMovedExternally()
 			return s.canBeCanary(v) && (allowsFailures || !slices.ContainsFunc(v.GetOwnerHost().vms, func(other *VM) bool { return other.FailedAttemptCount > 0 }))
 		})
 		if canary != nil {
@@ -193,7 +221,7 @@ func (s *Scheduler) ensureCanary(member *Member) {
 }
 
 func (s *Scheduler) canBeCanary(v *VM) bool {
-	return v.GetOwnerReport().GetState() == copyRunning && v.GetState() == apiv1.VmState_VM_STATE_RUNNING && v.Move == nil &&
+	return v.GetOwnerReport().GetState() == copyRunning && v.GetState() == apiv1.VmState_VM_STATE_RUNNING && v.Move == nil && !v.isMovedExternally() &&
 		!v.isStallHandled && !v.HasGuestCrashed && s.clock.IsDeadlineReached(v.GetRetryTime()) && !s.hasExhaustedAttempts(v)
 }
 

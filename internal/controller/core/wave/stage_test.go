@@ -246,6 +246,7 @@ func TestHostThatNoVMCanReachWidensNoStage(t *testing.T) {
 	c.Hosts[0].Labels = map[string]string{"pool": "empty"}
 	c.Hosts[0].Reboot(0)
 	c.Sleep(2 * time.Second)
+	c.ApproveHosts("host-0")
 	c.StartWave(coretest.NewHookPolicy(100), c.ListHostNames(7)...)
 	require.Equal(t, coretest.WaveFinished, c.RebootClaimedHosts(time.Second, nil).State)
 	require.Equal(t, apiv1.WaveHostProof_WAVE_HOST_PROOF_NO_VM, c.ListWaveHosts()[0].Proof)

@@ -25,7 +25,7 @@ func (s *Scheduler) guardEndedMember(member *Member) {
 	if s.environment.IsFeatureEnabled(feature.SafetyRecords) || member.Phase <= hostDone || !h.IsCordoned {
 		return
 	}
-	member.stored.StaysCordoned, member.candidate.StaysCordoned = true, true
+	member.stored.StaysCordoned, member.stored.IsCordonInherited, member.candidate.StaysCordoned = true, false, true
 	s.guardedMembers = append(s.guardedMembers, member)
 }
 

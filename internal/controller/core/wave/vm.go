@@ -37,11 +37,17 @@ type VM struct {
 	isLimited bool
 	// isStallHandled is set from the first reconciliation of a stall until its end.
 	isStallHandled bool
+	// hasWorked is set once its owner has reported it without a stall in this term.
+	hasWorked bool
+	// isRebooting is set from the request of a reboot until the end of its start.
+	isRebooting bool
 }
 
 // NewVM returns a VM that is bound to no host.
 func (s *Scheduler) NewVM(stored *record.Vm, control VMControl) VM {
-	return VM{Vm: stored, VMControl: control, writes: s.writes, group: s.groups[stored.Spec.Group]}
+	// Only a reboot leaves a VM both lost and stopped.
+	isRebooting := stored.Stop.GetRestart() || stored.Start != nil && stored.IsLost && stored.StoppedGrantNumber >= stored.Owner.GetGrantNumber()
+	return VM{Vm: stored, VMControl: control, writes: s.writes, group: s.groups[stored.Spec.Group], isRebooting: isRebooting}
 }
 
 // HasReservation reports whether a drain or a wave has chosen the VM's next host.
@@ -49,6 +55,9 @@ func (v *VM) HasReservation() bool { return v.placement.GetReservation() != nil 
 
 // ClearFailedDestinations follows each change of the VM's owner.
 func (v *VM) ClearFailedDestinations() { v.edit().FailedDestinations = nil }
+
+// isMovedExternally reports whether only the operator's control plane may move the VM.
+func (v *VM) isMovedExternally() bool { return v.Spec.GetLibvirt().GetIsMovedExternally() }
 
 func (v *VM) edit() *record.Vm { return writes.Edit(v.writes, v.Vm) }
 
@@ -62,6 +71,8 @@ type Attempt struct {
 	// wave is nil unless the attempt is open and belongs to one.
 	wave *Wave
 	slot slotState
+	// hasHaltedWave is set once it has become unresolvable in this term.
+	hasHaltedWave bool
 }
 
 // NewAttempt returns an attempt that is not open.

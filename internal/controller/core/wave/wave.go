@@ -10,11 +10,11 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
-	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/platform/sliceset"
 )
 
 const (
@@ -59,6 +59,8 @@ type Wave struct {
 	attemptOptions *apiv1.HandoffOptions
 	// openNotices has those that no runner has finished, by id.
 	openNotices btree.Map[uint64, *notice]
+	// exchangeTime is that of the last call of a notice runner in this term.
+	exchangeTime time.Time
 	// patch is nil for a plain drain, whose hosts all drain at once and leave when they are safe.
 	patch *patchState
 }
@@ -106,6 +108,7 @@ func (s *Scheduler) evictWaves(hasPolicy bool) {
 	if hasPolicy {
 		for _, member := range oldest.patch.members.Values() {
 			member.host.ForgetWave(member.stored)
+			member.host.doneMembers = sliceset.Remove(member.host.doneMembers, member)
 			s.writes.Delete(member.stored)
 			s.writes.Flush()
 		}
@@ -117,7 +120,9 @@ func (s *Scheduler) evictWaves(hasPolicy bool) {
 // setWave moves a host out of its wave and into w, which may be nil.
 func (s *Scheduler) setWave(h *Host, w *Wave) {
 	if previous := s.getWave(h.WaveId); previous != nil {
-		previous.hosts.Delete(h.Name)
+		if previous.hosts.Delete(h.Name); previous.patch != nil && previous.hosts.Len() == 0 {
+			previous.patch.nextCheckTime = s.clock.Now()
+		}
 		s.waveQueue.Push(previous)
 	}
 	for _, v := range h.vms {
@@ -129,6 +134,7 @@ func (s *Scheduler) setWave(h *Host, w *Wave) {
 	h.Edit().WaveId, h.startedCount = 0, 0
 	if w != nil {
 		h.Edit().WaveId, w.edit().Drain.EndUnixNs, w.hasReservations = w.Id, 0, false
+		w.edit().Drain.Unresolved = nil
 		w.hosts.Set(h.Name, h)
 	}
 	s.QueueHostAndVMs(h)
@@ -153,6 +159,9 @@ func (s *Scheduler) abortDrain(w *Wave) {
 func (s *Scheduler) UpdateSlot(a *Attempt, hasTimedOut bool) {
 	if a.wave == nil {
 		return
+	}
+	if a.State == apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE {
+		s.onAttemptUnresolvable(a)
 	}
 	awaited := a.source
 	if a.Result != nil && a.destination != nil {
@@ -213,10 +222,8 @@ func (s *Scheduler) reconcileWave(w *Wave) {
 	if s.isBarrierComplete(w) {
 		s.releaseBarrier(w)
 	}
-	if w.hosts.Len() == 0 && w.EndUnixNs == 0 {
-		w.edit().Drain.EndUnixNs = s.clock.Now().UnixNano()
-		s.updateRollout()
-		s.environment.Notify(apicall.Topic{WaveID: w.Id})
+	if w.hosts.Len() == 0 && w.EndUnixNs == 0 && (w.patch == nil || w.stored.State == waveAborted) {
+		s.endWave(w)
 	}
 }
 
