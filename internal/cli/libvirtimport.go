@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
@@ -11,6 +14,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/apiclient"
+	"drainless/internal/vmm/libvirt/daemon"
 	"drainless/internal/vmm/libvirt/domainxml"
 )
 
@@ -33,7 +37,7 @@ func newLibvirtImportCommand() *cobra.Command {
 		if err != nil {
 			return NewUsageError(err)
 		}
-		if err := conversion.CheckNoManagedSave(domainxml.SaveDirectory); err != nil {
+		if err := checkDomainShutOff(conversion); err != nil {
 			return err
 		}
 		spec.Name, spec.MemoryBytes, spec.VcpuCount = arguments[0], conversion.MemoryBytes, conversion.VCPUCount
@@ -51,6 +55,10 @@ func newLibvirtImportCommand() *cobra.Command {
 		} else if status.Code(err) != codes.NotFound {
 			return err
 		}
+		versions, err := listImageVersions(conversion)
+		if err != nil {
+			return NewUsageError(err)
+		}
 		output := command.OutOrStdout()
 		command.SetOut(command.ErrOrStderr())
 		for index, image := range conversion.Images {
@@ -59,6 +67,14 @@ func newLibvirtImportCommand() *cobra.Command {
 			}
 		}
 		command.SetOut(output)
+		// The domain may have run while another of its disks was copied.
+		laterVersions, err := listImageVersions(conversion)
+		if err = cmp.Or(checkDomainShutOff(conversion), err); err == nil && !slices.Equal(versions, laterVersions) {
+			err = errors.New("an image has changed during the import; keep the domain shut off")
+		}
+		if err != nil {
+			return fmt.Errorf("%w; then repeat the import with --overwrite", err)
+		}
 		vm, err := client.CreateVm(command.Context(), &apiv1.CreateVmRequest{Spec: spec})
 		if err != nil {
 			return err
@@ -69,4 +85,21 @@ func newLibvirtImportCommand() *cobra.Command {
 		}
 		return printXML(command, converted)
 	})
+}
+
+func checkDomainShutOff(conversion *domainxml.Conversion) error {
+	runningNames, err := daemon.ListDomains(daemon.StateDirectory)
+	return cmp.Or(err, conversion.CheckNotRunning(runningNames), conversion.CheckNoManagedSave(domainxml.SaveDirectory))
+}
+
+// listImageVersions returns the modification time of each image, in nanoseconds.
+func listImageVersions(conversion *domainxml.Conversion) (versions []int64, err error) {
+	for _, image := range conversion.Images {
+		info, err := os.Stat(image.Path)
+		if err != nil {
+			return nil, err
+		}
+		versions = append(versions, info.ModTime().UnixNano())
+	}
+	return versions, nil
 }

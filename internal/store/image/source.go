@@ -45,7 +45,7 @@ func OpenRawSource(ctx context.Context, path string) (*Source, error) {
 		return nil, err
 	}
 	source := &Source{File: file, isBlockDevice: isBlockDevice}
-	if err = source.setDeviceFlags(unix.O_DIRECT); err == nil {
+	if err = cmp.Or(checkNoWriter(file), source.setDeviceFlags(unix.O_DIRECT)); err == nil {
 		err = source.inspectFile(ctx)
 	}
 	if err != nil {

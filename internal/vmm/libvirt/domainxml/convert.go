@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"libvirt.org/go/libvirtxml"
 
@@ -65,6 +66,14 @@ func NewConversion(text string) (*Conversion, error) {
 	return c, nil
 }
 
+// CheckNotRunning takes the names of the host's domains that have a process. Inactive XML does not show that.
+func (c *Conversion) CheckNotRunning(runningNames []string) error {
+	if slices.Contains(runningNames, c.domain.Name) {
+		return fmt.Errorf("domain %.100q is running, so the copy would lack its later writes; wait until 'virsh domstate' prints 'shut off'", c.domain.Name)
+	}
+	return nil
+}
+
 // CheckNoManagedSave looks in libvirt's saveDirectory. The next start would restore such an image with its own XML, and so use the old disks.
 func (c *Conversion) CheckNoManagedSave(saveDirectory string) error {
 	if _, err := os.Stat(filepath.Join(saveDirectory, c.domain.Name+".save")); err == nil {
@@ -85,6 +94,12 @@ func describeImage(disk libvirtxml.DomainDisk) (image Image, err error) {
 		err = fmt.Errorf("disk %.100q has a <backingStore> or <dataStore>, and an import follows only the image's header; remove the element if 'qemu-img info --backing-chain' shows the same files, and otherwise run 'virsh blockpull' first", target.Dev)
 	case disk.BlockIO != nil:
 		err = fmt.Errorf("disk %.100q has a <blockio>, and a drainless disk has logical blocks of 512 bytes; remove the element if the guest works with those", target.Dev)
+	case disk.Serial != "" || disk.Geometry != nil:
+		err = fmt.Errorf("disk %.100q has a <serial> or <geometry>, and a drainless disk has its id as its serial number and no geometry; remove the element once the guest needs neither, such as for a name in /dev/disk/by-id", target.Dev)
+	case disk.IOTune != nil || disk.ThrottleFilters != nil:
+		err = fmt.Errorf("disk %.100q has an <iotune> or <throttlefilters>, which libvirt cannot apply to a drainless disk; remove the element, and set the limits with 'drainless disk update' before the first start", target.Dev)
+	case disk.Transient != nil:
+		err = fmt.Errorf("disk %.100q is <transient>, and a drainless disk keeps its writes; remove the element if the guest may keep them", target.Dev)
 	case source.File != nil:
 		image.Path = source.File.File
 	case source.Block != nil:
@@ -95,11 +110,11 @@ func describeImage(disk libvirtxml.DomainDisk) (image Image, err error) {
 	return image, err
 }
 
-// FormatDomain returns the domain with the disks of spec, which are in the order of Images. They keep their addresses and their boot order.
+// FormatDomain returns the domain with the disks of spec, which are in the order of Images. They keep their addresses, aliases, models and boot order.
 func (c *Conversion) FormatDomain(spec *apiv1.VmSpec) (string, error) {
 	for diskIndex, image := range c.Images {
 		previous, disk := c.domain.Devices.Disks[image.index], NewDisk(spec.Disks[diskIndex], image.TargetName)
-		disk.Address, disk.Boot = previous.Address, previous.Boot
+		disk.Address, disk.Boot, disk.Alias, disk.ACPI, disk.Model = previous.Address, previous.Boot, previous.Alias, previous.ACPI, previous.Model
 		c.domain.Devices.Disks[image.index] = disk
 	}
 	AddLease(&c.domain, spec.Id)

@@ -77,6 +77,8 @@ func TestConversionReplacesOnlyPrivateWritableDisks(t *testing.T) {
 	require.NoError(t, conversion.CheckNoManagedSave(saveDirectory))
 	require.NoError(t, os.WriteFile(filepath.Join(saveDirectory, "a&b.save"), nil, 0o600))
 	require.ErrorContains(t, conversion.CheckNoManagedSave(saveDirectory), "has a managed save")
+	require.NoError(t, conversion.CheckNotRunning([]string{"other"}))
+	require.ErrorContains(t, conversion.CheckNotRunning([]string{"other", conversion.domain.Name}), "is running")
 	converted, err := conversion.FormatDomain(testSpec)
 	require.NoError(t, err)
 	require.NoError(t, checkDomain(converted))
@@ -89,6 +91,9 @@ func TestConversionReplacesOnlyPrivateWritableDisks(t *testing.T) {
 		"has the bus":    strings.Replace(text, `bus="virtio"`, `bus="scsi"`, 1),
 		"<backingStore>": strings.Replace(text, `<boot order="1"/>`, `<backingStore type="file"><source file="/base"/></backingStore>`, 1),
 		"<blockio>":      strings.Replace(text, `<boot order="1"/>`, `<blockio logical_block_size="4096"/>`, 1),
+		"<serial>":       strings.Replace(text, `<boot order="1"/>`, `<serial>data-1</serial>`, 1),
+		"<iotune>":       strings.Replace(text, `<boot order="1"/>`, `<iotune><total_iops_sec>50</total_iops_sec></iotune>`, 1),
+		"<transient>":    strings.Replace(text, `<boot order="1"/>`, `<transient/>`, 1),
 		"is encrypted":   strings.Replace(text, `<boot order="1"/>`, `<encryption format="luks"/>`, 1),
 	} {
 		_, err := NewConversion(refused)
