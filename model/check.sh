@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Verifies handoff.pml, forwarding.pml and libvirt.pml, and that each variant without one rule
+# Verifies handoff.pml, forwarding.pml, libvirt.pml and savedimage.pml, and that each variant without one rule
 # violates a property. With --large it also runs a search that needs minutes and 6 GiB.
 set -euo pipefail
 
@@ -12,13 +12,14 @@ model_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-# run_search EXPECTED OPTIONS... searches handoff.pml, forwarding.pml with -DFORWARDING or libvirt.pml with -DLIBVIRT,
-# with the preprocessor OPTIONS. EXPECTED is "verified", or a pattern for the assertion that must fail.
+# run_search EXPECTED OPTIONS... searches handoff.pml, forwarding.pml with -DFORWARDING, libvirt.pml with -DLIBVIRT
+# or savedimage.pml with -DSAVED_IMAGE, with the preprocessor OPTIONS. EXPECTED is "verified", or a pattern for the assertion that must fail.
 run_search() {
   local expected=$1 directory result optimization=-O0 model=handoff.pml
   shift
   if [[ $1 == -DFORWARDING ]]; then model=forwarding.pml; fi
   if [[ $1 == -DLIBVIRT ]]; then model=libvirt.pml; fi
+  if [[ $1 == -DSAVED_IMAGE ]]; then model=savedimage.pml; fi
   if [[ $expected == verified ]]; then optimization=-O2; fi
   directory=$(mktemp -d "$work_directory/search.XXXXXX")
   cp "$model_directory"/*.pml "$directory"
@@ -73,5 +74,11 @@ $safety -DLIBVIRT -DIGNORE_RESUME
 $safety -DLIBVIRT -DKEEP_GATE_OPEN
 $safety -DLIBVIRT -DABORT_AFTER_GRANT
 witness_is_unreachable -DLIBVIRT -DWITNESS_HANDOFF
+verified -DSAVED_IMAGE
+image_has_last_write -DSAVED_IMAGE -DANY_SNAPSHOT_FENCE
+image_has_last_write -DSAVED_IMAGE -DUNCHECKED_BOOT
+image_has_last_write -DSAVED_IMAGE -DUNCHECKED_SNAPSHOT
+image_has_last_write -DSAVED_IMAGE -DLAST_GRANT_FOR_REPORT
+witness_is_unreachable -DSAVED_IMAGE -DWITNESS_RESTORE
 SEARCHES
 } | xargs -L 1 -P "$(nproc)" bash -c 'run_search "$@"' run_search

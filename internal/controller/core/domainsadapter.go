@@ -3,23 +3,19 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/domains"
-	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/text"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 )
-
-// maxSavedImageBytes exceeds the logs of a VM whose disks all have their most pending requests, and fits a write to etcd.
-const maxSavedImageBytes = 1 << 20
 
 // domainVM applies package domains to a VM, which is nil if the request names none.
 type domainVM struct {
@@ -29,9 +25,15 @@ type domainVM struct {
 
 func (d domainVM) answerRequest(h *host, request *nodepb.DomainRequest) {
 	c, v := d.core, d.vm
+	if v != nil {
+		d.offerImage(request.StoredImage)
+	}
+	if request.RequestId == 0 {
+		return
+	}
 	answer := &nodepb.DomainAnswer{RequestId: request.RequestId}
 	defer h.link.Send(&nodepb.HostCommand{Body: &nodepb.HostCommand_DomainAnswer{DomainAnswer: answer}})
-	if v == nil || request.RequestId == 0 {
+	if v == nil {
 		answer.IsRefused, answer.Reason = true, fmt.Sprintf("the lease names the VM %s, which does not exist", text.FormatID(request.VmId))
 		return
 	}
@@ -41,22 +43,22 @@ func (d domainVM) answerRequest(h *host, request *nodepb.DomainRequest) {
 	} else {
 		facts.Explanation = reason + "; " + remedy
 	}
-	if request.SavedImageId != 0 && !facts.IsAccepted {
-		_, err := v.grants.Authorize(grants.ForGrant)
-		facts.MayLackGrants = err != nil || v.grants.IsStale() || v.grants.NeedsManualStart()
-	}
+	facts.CheckImage, facts.IsStale = sync.OnceValue(d.checkImage), v.grants.IsStale()
+	action, reason := domains.Decide(request, facts)
 	if answer.IsInactive = !v.IsActive && v.Start == nil && v.attempt == nil; request.SavedImageId != 0 && request.SavedImageId == v.SavedImageId {
 		answer.SavedDiskStates = v.SavedDiskStates
 	}
-	action, reason := domains.Decide(request, facts)
 	answer.IsAccepted, answer.IsRefused, answer.Reason = facts.IsAccepted, action == domains.Refuse, reason
 	if action == domains.Begin {
-		_, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) { return v.Spec.Id, d.beginRequest(h, request) })
+		_, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) { return v.Spec.Id, d.beginRequest(h, request, facts) })
 		answer.IsAccepted, answer.IsRefused, answer.Reason = err == nil, err != nil, status.Convert(err).Message()
+	}
+	if answer.IsAccepted && v.Start.GetRequestedHost() == h.Name {
+		answer.CurrentImageId = v.Start.CurrentImageId
 	}
 }
 
-func (d domainVM) beginRequest(h *host, request *nodepb.DomainRequest) error {
+func (d domainVM) beginRequest(h *host, request *nodepb.DomainRequest, facts domains.Facts) error {
 	c, v := d.core, d.vm
 	if request.IsIncoming {
 		move := &apiv1.MigrateVmRequest{Name: v.Spec.Name, Destination: h.Name, MaxAttemptCount: 1, Options: &apiv1.HandoffOptions{IsStartedByLibvirt: true}}
@@ -67,14 +69,14 @@ func (d domainVM) beginRequest(h *host, request *nodepb.DomainRequest) error {
 		}
 		return err
 	}
-	if v.Start != nil {
-		return nil // An earlier request of this host has timed out.
-	}
-	err := cmp.Or(v.grants.EnsureImportsComplete(), c.checkPlacement(v, h.Name))
-	if err == nil {
+	if v.Start == nil { // Otherwise an earlier request of this host has timed out.
+		if err := cmp.Or(v.grants.EnsureImportsComplete(), c.checkPlacement(v, h.Name)); err != nil {
+			return err
+		}
 		c.requestStart(v, h.Name)
 	}
-	return err
+	v.edit().Start.CurrentImageId, v.edit().Start.FailureCount = facts.CheckImage().CurrentID, 0
+	return nil
 }
 
 func (v *vm) requestMove(requestID uint64, request *apiv1.MigrateVmRequest, now time.Time) {
@@ -83,28 +85,6 @@ func (v *vm) requestMove(requestID uint64, request *apiv1.MigrateVmRequest, now 
 		RemainingAttemptCount: cmp.Or(request.MaxAttemptCount, defaultMaxAttemptCount),
 	}
 	v.edit().FailedAttemptCount, v.edit().Reason, v.retryTime, v.placementDeadline = 0, "", now, time.Time{}
-}
-
-// recordSavedImage precedes the end of the owner, so that a repeated report changes nothing.
-func (d domainVM) recordSavedImage(h *host, report *nodepb.CopyReport) {
-	v := d.vm
-	isOwner := d.core.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber
-	image := report.SavedImage
-	if image == nil || !report.HasEndedHere || !isOwner || v.Spec.GetLibvirt() == nil || proto.Size(image) > maxSavedImageBytes {
-		return
-	}
-	// The same id is that of a restore whose guest has not run, and may have had an outdated image.
-	if v.edit().SavedGrantNumber = v.LastGrantNumber; image.Id != v.SavedImageId {
-		v.edit().SavedImageId, v.edit().SavedDiskStates = image.Id, image.DiskStates
-	}
-}
-
-func (e snapshotsEnvironment) KeepSavedImage(diskID uint64, issueGrants func()) {
-	v := e.c.disks[diskID].vm
-	isCurrent := v != nil && v.SavedImageId != 0 && v.SavedGrantNumber == v.LastGrantNumber
-	if issueGrants(); isCurrent {
-		v.edit().SavedGrantNumber = v.LastGrantNumber
-	}
 }
 
 // withholdFromWave returns action, unless that would let a drain move a VM that only the operator's control plane may move.

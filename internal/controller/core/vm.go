@@ -65,6 +65,7 @@ type vm struct {
 	// configurationUnixNs is when one of its segments last changed in this term. repetitionUnixNs is when its host gets older changes, or zero.
 	configurationUnixNs, repetitionUnixNs int64
 	restarts                              restartBackoff
+	image                                 savedImageState
 	schedule                              wave.VM
 }
 

@@ -13,6 +13,11 @@ func GetOperatorHolder(name string) string { return operatorPrefix + name }
 // runs no VM, so a cold start needs only to fence it.
 func (g Grant) IsForOperator() bool { return strings.HasPrefix(g.Host, operatorPrefix) }
 
+// IsForWorker reports whether the grant is for a task of a store node.
+func (g Grant) IsForWorker() bool {
+	return strings.HasPrefix(g.Host, GetOperatorHolder(GetWorkerName("")))
+}
+
 // NewStopMark returns the grant that records on the replicas that the disk's VM was stopped. Nobody holds it.
 func NewStopMark(disk ID, grantNumber uint32) Grant {
 	return Grant{Disk: disk, Number: grantNumber, Host: operatorPrefix}

@@ -3,6 +3,7 @@
 package domains
 
 import (
+	"cmp"
 	"fmt"
 
 	apiv1 "drainless/api/v1"
@@ -33,8 +34,24 @@ type Facts struct {
 	IsAccepted bool
 	// Explanation is the reason that the VM shows.
 	Explanation string
-	// MayLackGrants is set while the VM's record may be older than its disks.
-	MayLackGrants bool
+	// IsStale is set while a host may run the VM under a grant that its record lacks.
+	IsStale bool
+	// CheckImage is called only for a VM without a copy, and may ask the store nodes.
+	CheckImage func() ImageVerdict
+}
+
+// ImageVerdict says whether the saved image of a VM has its disks' last write. The zero value says no.
+type ImageVerdict struct {
+	// CurrentID is the id of the image that has, or zero.
+	CurrentID uint64
+	// IsUndecided is set while the answer needs a node. Reason, which may be empty, explains a zero CurrentID.
+	IsUndecided bool
+	Reason      string
+}
+
+// NewUndecidedVerdict returns the verdict that waits for reason.
+func NewUndecidedVerdict(reason string) ImageVerdict {
+	return ImageVerdict{IsUndecided: true, Reason: reason}
 }
 
 // Decide returns the action for request, and the reason for any but Begin.
@@ -68,19 +85,26 @@ func decideMigration(request *nodepb.DomainRequest, facts Facts) (action Action,
 
 func decideStart(request *nodepb.DomainRequest, facts Facts) (action Action, reason string) {
 	vm, name := facts.VM, facts.VM.Spec.Name
-	switch isRestore := request.SavedImageId != 0; {
+	switch {
 	case vm.Stop != nil:
 		return Wait, "it is stopping"
 	case facts.Attempt != nil:
 		return Refuse, fmt.Sprintf("VM %q is migrating from %s to %s; 'drainless vm show %[1]s' has its state", name, facts.Attempt.Source, facts.Attempt.Destination)
 	case vm.IsActive:
 		return Refuse, fmt.Sprintf("VM %q runs on %s; if that host is down, run 'drainless host confirm-down %[2]s'", name, vm.Owner.Host)
-	case vm.Start != nil && (vm.Start.RequestedHost != facts.Host || isRestore):
+	case vm.Start != nil && vm.Start.RequestedHost != facts.Host:
 		return Refuse, fmt.Sprintf("VM %q is already starting on %s; 'drainless vm stop %[1]s' cancels that", name, vm.Start.RequestedHost)
-	case isRestore && facts.MayLackGrants:
-		return Wait, "the controller does not know yet whether its disks have been used since it was saved"
-	case isRestore && (request.SavedImageId != vm.SavedImageId || vm.SavedGrantNumber != vm.LastGrantNumber):
-		return Refuse, fmt.Sprintf("the disks of VM %q have been used since this image was saved; remove the image and boot the domain", name)
+	case vm.Start.GetTarget() != nil && (request.SavedImageId != 0 || vm.SavedImageId != 0):
+		return Wait, "a try of an earlier start has not ended"
+	case vm.Start.GetTarget() != nil:
+		return Begin, ""
+	}
+	switch isRestore, image := request.SavedImageId != 0, facts.CheckImage(); {
+	// A boot waits too, so that its failure keeps the image. It needs the same nodes, unless the VM is stale.
+	case image.IsUndecided && (isRestore || !facts.IsStale):
+		return Wait, image.Reason
+	case isRestore && request.SavedImageId != image.CurrentID:
+		return Refuse, cmp.Or(image.Reason, fmt.Sprintf("the disks of VM %q have been used since this image was saved; remove the image and boot the domain", name))
 	}
 	return Begin, ""
 }

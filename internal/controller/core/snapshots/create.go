@@ -265,7 +265,7 @@ func (c *creation) startAttempt() error {
 }
 
 // startTask never fences an import, an export or a copy.
-func (c *creation) startTask() (err error) {
+func (c *creation) startTask() error {
 	m, s := c.manager, c.snapshot
 	var disks []*segments.Disk
 	for _, saved := range s.Disks {
@@ -276,7 +276,10 @@ func (c *creation) startTask() (err error) {
 		}
 		disks = append(disks, d)
 	}
-	if m.config.KeepSavedImage(disks[0].Id, func() { c.task, err = m.grantTask(disks, c.Queue) }); err != nil {
+	if err := m.config.KeepSavedImage(disks[0].Id, func() (err error) {
+		c.task, err = m.grantTask(disks, c.Queue)
+		return err
+	}); err != nil {
 		return err
 	}
 	for _, grant := range c.task.grants {

@@ -45,7 +45,8 @@ type Environment interface {
 	// EndOverdueGrant ends the grant of an import or export that is no longer renewed.
 	EndOverdueGrant(diskID uint64)
 	// KeepSavedImage runs issueGrants, whose grants write no data. A current saved image of the disk's VM stays current.
-	KeepSavedImage(diskID uint64, issueGrants func())
+	// It returns an error without that call while it does not know whether the image is current.
+	KeepSavedImage(diskID uint64, issueGrants func() error) error
 	Send(session uint64, command *nodepb.StoreCommand)
 	Notify(topic apicall.Topic)
 }

@@ -1,0 +1,49 @@
+package domains
+
+import (
+	"slices"
+
+	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/vdisk"
+)
+
+// No holder of a cold start's or an operator's grant writes before a quorum of each segment has its fence.
+// So an image has the disks' last write if no fence is above the grant of its copy, other than that of a snapshot.
+
+// GetCopyGrantNumber returns the grant of the last copy that has ended with the VM's saved image current.
+func GetCopyGrantNumber(vm *record.Vm) uint32 {
+	if vm.SavedCopy.GetImageId() == vm.SavedImageId {
+		return vm.SavedCopy.GetGrantNumber()
+	}
+	return min(vm.SavedGrantNumber, vm.Owner.GetGrantNumber()) // A leader of release 0.4.0 has recorded the image.
+}
+
+// IsImageOutdated takes one survey with a quorum for each disk of vm.
+func IsImageOutdated(vm *record.Vm, surveys []*segments.Survey) bool {
+	var snapshotNumbers []uint32
+	for _, survey := range surveys {
+		if number := survey.Fence.GrantNumber(); number <= GetCopyGrantNumber(vm) {
+			continue
+		} else if !isSnapshotFence(survey) {
+			return true
+		} else if number > vm.SavedGrantNumber {
+			snapshotNumbers = append(snapshotNumbers, number)
+		}
+	}
+	// The fence of a snapshot that the record lacks can hide that of any grant between the two.
+	slices.Sort(snapshotNumbers)
+	for index, number := range snapshotNumbers {
+		if number != vm.SavedGrantNumber+uint32(index)+1 {
+			return true
+		}
+	}
+	return false
+}
+
+func isSnapshotFence(survey *segments.Survey) bool {
+	holders := slices.DeleteFunc(slices.Clone(survey.Grants), func(grant vdisk.Grant) bool {
+		return grant.Number != survey.Fence.GrantNumber() || grant.IsStopMark()
+	})
+	return len(holders) > 0 && !slices.ContainsFunc(holders, func(grant vdisk.Grant) bool { return !grant.IsForWorker() })
+}
