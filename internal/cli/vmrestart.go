@@ -26,7 +26,7 @@ const (
 	startPollInterval       = 200 * time.Millisecond
 )
 
-// lostStates include the unknown one, since the start of such a VM waits for every host that might run it.
+// lostStates are those of the VMs that start-lost lists.
 var lostStates = []apiv1.VmState{apiv1.VmState_VM_STATE_LOST, apiv1.VmState_VM_STATE_UNKNOWN}
 
 func formatYesOrNo(value bool) string {
@@ -42,6 +42,7 @@ func newVMStartLostCommand() *cobra.Command {
 	command.Flags().StringVar(&filter.LastHost, "host", "", "the VMs that were lost on this host")
 	waveID := command.Flags().String("wave", "", "the VMs that were lost on the hosts of the wave with this id")
 	isAll := command.Flags().Bool("all", false, "every lost VM")
+	startsUnknown := command.Flags().Bool("unknown", false, "also start the VMs in state unknown, which may have been stopped or deleted since a restored backup")
 	noWait := bindNoWaitFlag(command.Flags())
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if *isAll == (filter.LastHost != "" || *waveID != "") {
@@ -55,7 +56,7 @@ func newVMStartLostCommand() *cobra.Command {
 	return setRun(func(command *cobra.Command, client *apiclient.Client, _ []string) error {
 		vms, err := client.ListAllVms(command.Context(), filter)
 		if err == nil {
-			err = requestStarts(command.Context(), client, vms)
+			err = requestStarts(command.Context(), client, vms, *startsUnknown)
 		}
 		if err == nil && !*noWait {
 			err = waitForStarts(command, client, vms)
@@ -64,6 +65,9 @@ func newVMStartLostCommand() *cobra.Command {
 			err = printList(command, vms, []string{"NAME", "STATE", "HOST", "REASON"}, func(vm *apiv1.Vm) []any {
 				return []any{vm.Spec.Name, formatEnum(vm.State), vm.Host, vm.Reason}
 			})
+		}
+		if skippedCount := len(selectVMs(vms, apiv1.VmState_VM_STATE_UNKNOWN)); err == nil && skippedCount > 0 && !*startsUnknown {
+			return fmt.Errorf("%d of %d VMs are unknown and were not started, since they may have been stopped or deleted after the backup; start each with `vm start`, or all with --unknown", skippedCount, len(vms))
 		}
 		if lostCount := len(selectVMs(vms, lostStates...)); err == nil && lostCount > 0 {
 			return fmt.Errorf("%d of %d lost VMs did not start", lostCount, len(vms))
@@ -100,8 +104,12 @@ func refreshVMs(vms []*apiv1.Vm, states []apiv1.VmState, call func(name string) 
 	return group.Wait()
 }
 
-func requestStarts(ctx context.Context, client *apiclient.Client, vms []*apiv1.Vm) error {
-	return refreshVMs(vms, lostStates, func(name string) (*apiv1.Vm, error) {
+func requestStarts(ctx context.Context, client *apiclient.Client, vms []*apiv1.Vm, startsUnknown bool) error {
+	states := []apiv1.VmState{apiv1.VmState_VM_STATE_LOST}
+	if startsUnknown {
+		states = lostStates
+	}
+	return refreshVMs(vms, states, func(name string) (*apiv1.Vm, error) {
 		return client.StartVm(ctx, &apiv1.StartVmRequest{Name: name})
 	})
 }

@@ -24,7 +24,7 @@ func TestStartLostAlsoStartsVMsInTheUnknownState(t *testing.T) {
 		apiv1.VmState_VM_STATE_STOPPED: apiv1.VmState_VM_STATE_STOPPED,
 	} {
 		vms := []*apiv1.Vm{{Spec: &apiv1.VmSpec{Name: "vm"}, State: state}}
-		require.NoError(t, requestStarts(t.Context(), &apiclient.Client{OperatorServiceClient: fakeStartService{}}, vms))
+		require.NoError(t, requestStarts(t.Context(), &apiclient.Client{OperatorServiceClient: fakeStartService{}}, vms, false))
 		require.Equal(t, expected, vms[0].State, state)
 	}
 }

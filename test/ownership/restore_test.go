@@ -145,3 +145,16 @@ func TestRenamedStoreDirectoryNeedsNoConfirmation(t *testing.T) {
 	c.startExtraProcess("store-0", "--data-directory", store.DataDirectory+".renamed", "--listen", address)
 	c.WaitUntil("the node is admitted", func() bool { return strings.Contains(c.runLine("store list"), address) })
 }
+
+func TestStartLostSkipsAVMThatWasDeletedSinceTheBackup(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.runLine("controller backup " + backupPath)
+	c.runLine("vm delete db --force")
+	c.restoreController(backupPath)
+	c.waitForState("db", apiv1.VmState_VM_STATE_UNKNOWN)
+	c.requireFailure("vm start-lost --all", "1 of 1 VMs are unknown and were not started")
+	require.Empty(t, c.listGuestPIDs())
+	c.runLine("vm start-lost --all --unknown")
+	c.waitForState("db", apiv1.VmState_VM_STATE_RUNNING)
+}

@@ -96,6 +96,9 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 	}
 	for _, h := range placeholder.reporters {
 		report := h.reports[vmID]
+		if c.hasTombstone(vmID) && hasCopy(report) && c.ensureDeletedCopyEnds(placeholder, h) {
+			continue
+		}
 		if report.GetState() == nodepb.CopyState_COPY_STATE_STARTING {
 			// Nothing will complete this start, and its disks wait for it.
 			placeholder.calls.EnsureRevocation(&h.link, report.GrantNumber+1, false, orphanCleanupDelay)
@@ -125,6 +128,27 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		placeholder.isDeleted = true
 		delete(c.unknownVMs, vmID)
 	}
+}
+
+// ensureDeletedCopyEnds stops the copy of a deleted VM on h, and reports whether it does. It spares one whose grant
+// its first disk has not had: records from before the deletion have started that copy, and later ones were restored since.
+func (c *Core) ensureDeletedCopyEnds(placeholder *vm, h *host) bool {
+	report := h.reports[placeholder.Spec.Id]
+	if hasRightToRun(report) {
+		reply := c.ensureDescription(placeholder, h)
+		if reply == nil {
+			return false
+		}
+		if specs, assignments := reply.Assignment.GetSpec().GetDisks(), reply.Assignment.GetDisks(); len(specs) > 0 && len(assignments) > 0 {
+			first := c.disks[specs[0].Id]
+			if first != nil && first.ledger.GetRecordedNumber() < report.GrantNumber && c.isGrantOfCopy(assignments[0].Grant, first.Id, h, report) {
+				return false
+			}
+		}
+	}
+	placeholder.calls.EnsureRevocation(&h.link, report.GrantNumber+1, true, 0)
+	placeholder.calls.EnsureStop(&h.link, report.GrantNumber, &record.StopRequest{Force: true})
+	return true
 }
 
 // ensureDescription asks h for the assignment of its copy. It returns nil until h has replied with success.

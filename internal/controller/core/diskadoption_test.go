@@ -176,3 +176,21 @@ func TestStoppedVMFindsTheVariablesDiskThatItsRestoredRecordLacks(t *testing.T) 
 	require.Equal(t, expectedID, c.StartVM("vm", "").Spec.UefiVariablesDisk.Id)
 	require.Empty(t, coretest.Read(c, (*core.Core).ListOrphanDisks, &apiv1.ListOrphanDisksRequest{}).Disks)
 }
+
+func TestRestoredTombstoneSparesALaterBootOfItsVM(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	earlierBackup := c.TakeSnapshot()
+	c.Hosts[0].PowerOff()
+	c.Sleep(time.Second)
+	c.ConfirmDown(c.Hosts[0])
+	c.DeleteKeepingDisks("vm")
+	laterBackup := c.TakeSnapshot()
+	c.RestoreEtcd(earlierBackup)
+	c.ConfirmDown(c.Hosts[0])
+	started := c.StartVM("vm", "host-1")
+	c.RestoreEtcd(laterBackup)
+	c.WaitForVMCount(1)
+	c.Sleep(10 * time.Second)
+	c.RequireRunningHosts(started, "host-1")
+}

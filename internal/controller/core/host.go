@@ -141,17 +141,10 @@ func (c *Core) applyCopyReport(h *host, report *nodepb.CopyReport) {
 		// The command follows the group's write.
 		defer c.acknowledgeResult(h, &apiv1.AttemptResult{VmId: report.VmId, AttemptId: report.AttemptId})
 	}
-	switch {
-	case v != nil:
+	if v != nil {
 		domainVM{c, v}.recordSavedImage(h, report)
 		c.recordCopyReport(v, h, report)
-	case c.hasTombstone(report.VmId):
-		if hasCopy(report) {
-			h.link.Send(calls.NewRevokeCommand(report.VmId, report.GrantNumber+1, true))
-			h.link.Send(calls.NewStopCommand(report.VmId, report.GrantNumber, true))
-		}
-		return
-	default:
+	} else {
 		v = c.getOrAddUnknownVM(report.VmId)
 		c.vmQueue.Push(v)
 	}
