@@ -59,7 +59,11 @@ func (a *agent) waitForFrames(directory string) {
 
 // findForwarder returns that of the VM's current or last instance, or nil.
 func (v *vm) findForwarder() *network.Forwarder {
-	return v.agent.network.FindForwarder(v.agent.runtime.getCopyPath(v.id, v.records.record.GetGrantNumber()))
+	return v.agent.network.FindForwarder(v.getCopyPath())
+}
+
+func (v *vm) getCopyPath() string {
+	return v.agent.runtime.getCopyPath(v.id, v.records.record.GetGrantNumber())
 }
 
 // isReportWithheld reports whether report says that the VM has left while its frames
@@ -76,6 +80,9 @@ func (v *vm) isReportWithheld(report *nodepb.CopyReport) bool {
 // forwarding goes on, and the result is reported again at its end.
 func (v *vm) withholdResult(result *apiv1.AttemptResult) bool {
 	forwarder := v.findForwarder()
+	if result.Metrics != nil && v.agent.network.LacksForwarding(v.getCopyPath(), result.AttemptId) {
+		result.Metrics.LacksFrameForwarding = true
+	}
 	switch {
 	case result == v.withheldResult:
 		return true

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/stats"
 )
@@ -19,13 +21,15 @@ type impactReport struct {
 	RequestCount     uint64 `json:"request_count"`
 	SlowRequestCount uint64 `json:"slow_request_count"`
 	// DelayedRequestCount is as in apiv1.Migration.GetDelayedRequests.
-	DelayedRequestCount uint64  `json:"delayed_request_count"`
-	ThrottledNs         int64   `json:"throttled_ns"`
-	MaxLatencyNs        int64   `json:"max_request_latency_ns"`
-	ForwardedFrameCount uint64  `json:"forwarded_frame_count"`
-	DroppedFrameCount   uint64  `json:"dropped_frame_count"`
-	ThrottledCount      int     `json:"throttled_attempt_count"`
-	MaxThrottle         float64 `json:"max_throttle"`
+	DelayedRequestCount uint64 `json:"delayed_request_count"`
+	ThrottledNs         int64  `json:"throttled_ns"`
+	MaxLatencyNs        int64  `json:"max_request_latency_ns"`
+	ForwardedFrameCount uint64 `json:"forwarded_frame_count"`
+	DroppedFrameCount   uint64 `json:"dropped_frame_count"`
+	// UnforwardedAttemptCount counts the attempts that could not forward frames, whose losses are in neither count.
+	UnforwardedAttemptCount uint64  `json:"unforwarded_attempt_count"`
+	ThrottledCount          int     `json:"throttled_attempt_count"`
+	MaxThrottle             float64 `json:"max_throttle"`
 }
 
 func buildImpactReport(migrations ...*apiv1.Migration) (report impactReport) {
@@ -45,6 +49,9 @@ func buildImpactReport(migrations ...*apiv1.Migration) (report impactReport) {
 		report.ThrottledNs += measured.GetThrottledNs()
 		report.ForwardedFrameCount += measured.GetForwardedFrameCount()
 		report.DroppedFrameCount += measured.GetDroppedFrameCount()
+		if measured.GetLacksFrameForwarding() {
+			report.UnforwardedAttemptCount++
+		}
 		if report.MaxThrottle = max(report.MaxThrottle, measured.GetMaxThrottle()); measured.GetMaxThrottle() > 0 {
 			report.ThrottledCount++
 		}
@@ -57,7 +64,11 @@ func (r *impactReport) addCountFields(fields *table) {
 	if r.IOStall.Count > 0 {
 		fields.addField(slowRequestsLabel, fmt.Sprintf("%d of %d; the longest took %s", r.SlowRequestCount, r.RequestCount, formatNanoseconds(r.MaxLatencyNs)))
 	}
-	fields.addField("Network frames", fmt.Sprintf("%d forwarded, %d dropped", r.ForwardedFrameCount, r.DroppedFrameCount))
+	frames := fmt.Sprintf("%d forwarded, %d dropped", r.ForwardedFrameCount, r.DroppedFrameCount)
+	if r.UnforwardedAttemptCount > 0 {
+		frames += "; not forwarded in " + english.Plural(int(r.UnforwardedAttemptCount), "attempt", "")
+	}
+	fields.addField("Network frames", frames)
 	if r.IOStall.Count > 0 || r.DelayedRequestCount > 0 {
 		fields.addField("Delayed requests", fmt.Sprint(r.DelayedRequestCount, " over 200 ms that the storage's earlier latency does not explain, other VMs' included"))
 	}

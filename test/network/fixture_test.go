@@ -150,9 +150,11 @@ type host struct {
 	instance      vmm.Instance
 	uplink        port
 	name, address string
-	config        network.Config
-	stopAgent     func()
-	stream        vmm.Stream
+	// directory is that of the guest's instance.
+	directory string
+	config    network.Config
+	stopAgent func()
+	stream    vmm.Stream
 	// fault is the last that was reported for the guest, or nil.
 	fault atomic.Pointer[string]
 }
@@ -161,8 +163,12 @@ func createUplink(t *testing.T, bridgeName string) port {
 	bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: bridgeName, Flags: net.FlagUp}, MulticastSnooping: new(false)}
 	require.NoError(t, netlink.LinkAdd(bridge))
 	t.Cleanup(func() { require.NoError(t, netlink.LinkDel(bridge)) })
+	return createTapPort(t, bridgeName+"-up", bridge)
+}
+
+func createTapPort(t *testing.T, name string, bridge netlink.Link) port {
 	tap := &netlink.Tuntap{
-		LinkAttrs: netlink.LinkAttrs{Name: bridgeName + "-up", MasterIndex: bridge.Index},
+		LinkAttrs: netlink.LinkAttrs{Name: name, MasterIndex: bridge.Attrs().Index},
 		Mode:      netlink.TUNTAP_MODE_TAP, Flags: netlink.TUNTAP_NO_PI | netlink.TUNTAP_VNET_HDR, NonPersist: true, Queues: 1,
 	}
 	require.NoError(t, netlink.LinkAdd(tap))
@@ -182,7 +188,7 @@ func requireIsolation(t *testing.T) {
 
 // newHost returns a host that expects guests from "source".
 func newHost(t *testing.T, authority *pkitest.Authority, name string, connection network.Network) *host {
-	h := &host{fakeVMM: &fakeVMM{guest: port{t: t}}, name: name, stream: fakeStream{}}
+	h := &host{fakeVMM: &fakeVMM{guest: port{t: t}}, name: name, directory: t.TempDir(), stream: fakeStream{}}
 	h.config = network.Config{
 		Host: name, Networks: map[string]network.Network{testnetwork.Name: connection},
 		Transport: transport.New(authority.Issue(pki.RoleHost, name), nil), Logger: slog.Default(),
@@ -190,7 +196,7 @@ func newHost(t *testing.T, authority *pkitest.Authority, name string, connection
 			if requestedID != attemptID || peerName != "source" {
 				return ""
 			}
-			return t.Name() + name
+			return h.directory
 		},
 		ReportNetworks: func() {},
 		ReportFault:    func(_ uint64, _ uint32, fault string) { h.fault.Store(&fault) },
@@ -223,13 +229,13 @@ func (h *host) startAgent(t *testing.T, protocolNames []string) {
 	t.Cleanup(h.stopAgent)
 }
 
-func (h *host) getVMMConfig(t *testing.T, isIncoming bool) vmm.Config {
+func (h *host) getVMMConfig(isIncoming bool) vmm.Config {
 	spec := &apiv1.VmSpec{Nics: []*apiv1.NicSpec{{Network: testnetwork.Name, MacAddress: guestAddress.String()}}}
-	return vmm.Config{Spec: spec, Directory: t.Name() + h.name, IsIncoming: isIncoming}
+	return vmm.Config{Spec: spec, Directory: h.directory, IsIncoming: isIncoming}
 }
 
 func (h *host) launchGuest(t *testing.T, isIncoming bool) (err error) {
-	h.instance, err = h.driver.Launch(t.Context(), h.getVMMConfig(t, isIncoming))
+	h.instance, err = h.driver.Launch(t.Context(), h.getVMMConfig(isIncoming))
 	return err
 }
 
@@ -260,7 +266,7 @@ func (h *host) migrate(t *testing.T, destination *host, precopy func()) {
 }
 
 func (h *host) getForwarder(t *testing.T) *network.Forwarder {
-	forwarder := h.driver.FindForwarder(t.Name() + "source")
+	forwarder := h.driver.FindForwarder(h.directory)
 	require.NotNil(t, forwarder)
 	return forwarder
 }

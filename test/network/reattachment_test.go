@@ -23,7 +23,7 @@ const programScript = `#!/bin/sh
 [ ! -e "$0.status" ] || echo "drainless-actions: check"
 case $1 in
   attach) ip link set dev "$TAP" master %s ;;
-  check) echo "the tunnel's state"; exit "$(cat "$0.status")" ;;
+  check) echo "the tunnel's state"; exit "$(cat "$0.status.override" 2>/dev/null || cat "$0.status")" ;;
 esac
 `
 
@@ -75,7 +75,7 @@ func TestTapJoinsItsRecreatedBridge(t *testing.T) {
 			h.recreateBridge()
 			startAgents(hosts)
 			var err error
-			h.instance, err = h.driver.Adopt(t.Context(), h.getVMMConfig(t, false))
+			h.instance, err = h.driver.Adopt(t.Context(), h.getVMMConfig(false))
 			require.NoError(t, err)
 			require.NoError(t, h.instance.Resume(t.Context()))
 			h.waitForAttachedTap()

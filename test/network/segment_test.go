@@ -37,6 +37,7 @@ type switchedHost struct {
 	*host
 	t                          *testing.T
 	bridge, uplink, switchPort netlink.Link
+	isCordoned                 bool
 }
 
 func newLinkAttributes() netlink.LinkAttrs {
@@ -57,7 +58,7 @@ func createSegment(t *testing.T, hostCount int) (hosts []*switchedHost) {
 	requireIsolation(t)
 	t.Parallel()
 	authority, networkSwitch := pkitest.NewAuthority(t), addBridge(t)
-	for _, name := range []string{"source", "destination", "third"}[:hostCount] {
+	for _, name := range []string{"source", "destination", "third", "fourth"}[:hostCount] {
 		uplink := &netlink.Veth{LinkAttrs: newLinkAttributes(), PeerName: newLinkAttributes().Name}
 		uplink.MTU = segmentMTU
 		h := &switchedHost{t: t, bridge: addBridge(t), uplink: addLink(t, uplink), switchPort: getLink(t, uplink.PeerName)}
@@ -87,7 +88,7 @@ func setPeers(hosts []*switchedHost) {
 		var peers []*nodepb.NetworkPeer
 		for _, other := range hosts {
 			if other != h {
-				peers = append(peers, &nodepb.NetworkPeer{Network: testnetwork.Name, Host: other.name, Address: other.address})
+				peers = append(peers, &nodepb.NetworkPeer{Network: testnetwork.Name, Host: other.name, Address: other.address, IsCordoned: other.isCordoned})
 			}
 		}
 		h.driver.SetPeers(peers)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -76,9 +78,9 @@ func (d *Driver) listNICs(directory string, spec *apiv1.VmSpec) (nics []nic) {
 	return nics
 }
 
-func (d *Driver) newGuestPorts(nics []nic) (ports []*guestPort) {
+func (d *Driver) newGuestPorts(directory string, nics []nic) (ports []*guestPort) {
 	for _, device := range nics {
-		ports = append(ports, &guestPort{nic: device, driver: d})
+		ports = append(ports, &guestPort{nic: device, driver: d, checkMarkerPath: filepath.Join(directory, fmt.Sprintf("nic-%d.check", device.index))})
 	}
 	return ports
 }
@@ -97,7 +99,7 @@ func (p *guestPort) attachTap(ctx context.Context, device *tap) error {
 // Launch implements vmm.Driver.
 func (d *Driver) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
 	nics := d.listNICs(config.Directory, config.Spec)
-	ports := d.newGuestPorts(nics)
+	ports := d.newGuestPorts(config.Directory, nics)
 	var taps []*tap
 	defer func() {
 		for _, device := range taps {
@@ -153,9 +155,11 @@ func (d *Driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, er
 	if err != nil || len(config.Spec.Nics) == 0 {
 		return guest, err
 	}
-	ports := d.newGuestPorts(d.listNICs(config.Directory, config.Spec))
+	ports := d.newGuestPorts(config.Directory, d.listNICs(config.Directory, config.Spec))
 	for _, port := range ports {
-		port.expectsMaster = true // It may have lost one while no agent was running.
+		port.expectsMaster.Store(true) // It may have lost one while no agent was running.
+		_, err := os.Lstat(port.checkMarkerPath)
+		port.hasProgramCheck.Store(err == nil && port.network.Program != "")
 	}
 	adopted := d.newInstance(guest, config, ports)
 	d.addInstance(adopted)
@@ -172,7 +176,7 @@ func (d *Driver) Destroy(directory string) error {
 		destroyed.endAnnouncement(context.Background())
 	}
 	var group sync.WaitGroup
-	for _, device := range d.newGuestPorts(d.listNICs(directory, d.config.LoadSpec(directory))) {
+	for _, device := range d.newGuestPorts(directory, d.listNICs(directory, d.config.LoadSpec(directory))) {
 		group.Go(func() {
 			if err := device.runAction(context.Background(), actionDetach); err != nil {
 				d.config.Logger.Warn("could not detach a NIC", "vm", device.vm.Name, "error", err)
@@ -195,6 +199,12 @@ func (d *Driver) FindForwarder(directory string) *Forwarder {
 		return source.forwarder.Load()
 	}
 	return nil
+}
+
+// LacksForwarding reports whether frame forwarding could not start for an attempt of the instance in directory.
+func (d *Driver) LacksForwarding(directory string, attemptID uint64) bool {
+	source := d.findInstance(directory)
+	return source != nil && source.unforwardedAttemptID.Load() == attemptID
 }
 
 // ServeConnection answers one exchange of probes or receives one attempt's frames, and closes conn.

@@ -25,10 +25,14 @@ type guestPort struct {
 	driver *Driver
 	// hasProgramCheck is set once the operator's program has offered actionCheck.
 	hasProgramCheck atomic.Bool
-
-	// After the launch, only instance.watchPorts uses the remaining fields.
+	// checkMarkerPath is an empty file that keeps hasProgramCheck for a later agent.
+	checkMarkerPath string
 	// expectsMaster is true if the program may have made the tap a port of another interface.
-	expectsMaster      bool
+	expectsMaster atomic.Bool
+	// isDisconnected is the latest result of maintainConnection.
+	isDisconnected atomic.Bool
+
+	// Only instance.watchPorts uses the remaining fields.
 	programCheckResult checkResult
 	nextProgramTime    time.Time
 }
@@ -65,6 +69,9 @@ func (p *guestPort) inspectNetwork() (local localEndpoint, portCheckResult check
 
 // inspectForGuest returns whether a guest that has not run here yet would have its network.
 func (p *guestPort) inspectForGuest(ctx context.Context) localEndpoint {
+	if result := p.restoreMaster(ctx); result.isFault() {
+		return localEndpoint{endpoint: endpoint{checkResult: result}}
+	}
 	if p.hasProgramCheck.Load() {
 		return localEndpoint{endpoint: endpoint{checkResult: p.runProgramCheck(ctx)}}
 	}
@@ -74,6 +81,25 @@ func (p *guestPort) inspectForGuest(ctx context.Context) localEndpoint {
 		local.checkResult = portCheckResult
 	}
 	return local
+}
+
+// restoreMaster attaches the tap of a guest that has not run here yet, if it has lost its master.
+func (p *guestPort) restoreMaster(ctx context.Context) (result checkResult) {
+	switch link, err := getLinkByName(p.tapName); {
+	case err != nil:
+	case p.network.Bridge != "":
+		result, _ = p.rejoinBridge(link)
+	case p.expectsMaster.Load() && link.Attrs().MasterIndex == 0:
+		result = p.repeatAttachAction(ctx)
+	}
+	return result
+}
+
+func (p *guestPort) repeatAttachAction(ctx context.Context) checkResult {
+	if err := p.attachWithProgram(ctx); err != nil {
+		return newCheckResult(stateBroken, "tap %s is detached: %v", p.tapName, err)
+	}
+	return checkResult{}
 }
 
 // maintainConnection attaches a running guest's tap again if it has lost its master. It returns
@@ -132,23 +158,22 @@ func (p *guestPort) attachWithProgram(ctx context.Context) error {
 		return err
 	}
 	link, err := getLinkByName(p.tapName)
-	p.expectsMaster = err == nil && link.Attrs().MasterIndex != 0
+	p.expectsMaster.Store(err == nil && link.Attrs().MasterIndex != 0)
 	return nil
 }
 
 func (p *guestPort) consultProgram(ctx context.Context, link linkInfo) (result checkResult, wasAttached bool) {
 	hasMaster := link.Attrs().MasterIndex != 0
-	if p.expectsMaster = p.expectsMaster || hasMaster; time.Now().Before(p.nextProgramTime) {
+	isDetached := p.expectsMaster.Load() && !hasMaster
+	if p.expectsMaster.CompareAndSwap(false, hasMaster); time.Now().Before(p.nextProgramTime) {
 		return p.programCheckResult, false
 	}
 	switch {
-	case p.expectsMaster && !hasMaster && p.network.Program == "":
+	case isDetached && p.network.Program == "":
 		result = newCheckResult(stateBroken, "tap %s is detached, and the agent no longer has this --network", p.tapName)
-	case p.expectsMaster && !hasMaster:
-		err := p.attachWithProgram(ctx)
-		if wasAttached = err == nil; !wasAttached {
-			result = newCheckResult(stateBroken, "tap %s is detached: %v", p.tapName, err)
-		}
+	case isDetached:
+		result = p.repeatAttachAction(ctx)
+		wasAttached = !result.isFault()
 	case p.hasProgramCheck.Load():
 		result = p.runProgramCheck(ctx)
 	default:
@@ -170,7 +195,7 @@ func (i *instance) watchPorts(ctx context.Context) {
 		var fault string
 		for index, port := range i.ports {
 			result, wasAttached := port.maintainConnection(ctx)
-			if wasAttached {
+			if port.isDisconnected.Store(result.isFault()); wasAttached {
 				i.logger.Info("attached a NIC to its network again", "nic_index", index)
 			}
 			if !result.isFault() && i.receiver != nil && i.receiver.ports[index].isMisrouted() {

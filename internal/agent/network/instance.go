@@ -31,7 +31,9 @@ type instance struct {
 	receiver   *receiver
 	hasResumed atomic.Bool
 	forwarder  atomic.Pointer[Forwarder]
-	watcher    *backgroundTask
+	// unforwardedAttemptID is the latest attempt that has gone on without a Forwarder.
+	unforwardedAttemptID atomic.Uint64
+	watcher              *backgroundTask
 	// isActivated is set once the guest has run here, and the operator's programs know it.
 	isActivated atomic.Bool
 
@@ -106,6 +108,7 @@ func (i *instance) migrateWithForwarder(ctx context.Context, stream vmm.Stream, 
 		return ctx.Err()
 	} else if err != nil {
 		i.logger.Error("could not start frame forwarding, so the pause will lose frames", "error", err)
+		i.unforwardedAttemptID.Store(options.Command.Assignment.AttemptId)
 		return i.migrateWhileVerified(ctx, stream, options, verifiedPorts)
 	}
 	f.isVerified = len(verifiedPorts) == len(i.ports)

@@ -3,6 +3,7 @@ package network
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/safchain/ethtool"
@@ -65,6 +66,9 @@ func (m *mirror) addFilters(priority uint16, offloads int, hooks []uint32) error
 	action := netlink.NewMirredAction(m.link.Attrs().Index)
 	action.MirredAction, action.Action = netlink.TCA_EGRESS_MIRROR, netlink.TC_ACT_UNSPEC
 	for _, hook := range hooks {
+		if hook == orderedHook && !hasOrderedHook(m.guestLink) {
+			hook = netlink.HANDLE_MIN_EGRESS
+		}
 		filter := newFilter(m.guestLink, hook, priority, action)
 		_ = netlink.FilterDel(filter) // Only a crashed agent leaves one.
 		if err := netlink.FilterAdd(filter); err != nil {
@@ -73,6 +77,14 @@ func (m *mirror) addFilters(priority uint16, offloads int, hooks []uint32) error
 		m.filters = append(m.filters, filter)
 	}
 	return nil
+}
+
+// hasOrderedHook is false if the operator has given link another root qdisc, such as a rate limit.
+func hasOrderedHook(link netlink.Link) bool {
+	qdiscs, _ := netlink.QdiscList(link) // The egress hook always exists.
+	return slices.ContainsFunc(qdiscs, func(qdisc netlink.Qdisc) bool {
+		return qdisc.Type() == "htb" && qdisc.Attrs().Handle == orderedHook && qdisc.Attrs().Parent == netlink.HANDLE_ROOT
+	})
 }
 
 // addFilterHooks changes nothing if link has them.

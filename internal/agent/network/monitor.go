@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	verifiedProbeInterval   = 10 * time.Second
 	faultProbeInterval      = 2 * time.Second
 	unverifiedProbeInterval = time.Minute
+	// broadcastProbeInterval is longer than verifiedProbeInterval, because a broadcast reaches every guest.
+	broadcastProbeInterval = 45 * time.Second
 )
 
 // toValidText makes text, which may have an interface's name, a valid protobuf string.
@@ -66,7 +69,8 @@ func (d *Driver) inspectProgramSegments(ctx context.Context) {
 
 func (s *segment) runPeerChecks(ctx context.Context) {
 	defer s.close()
-	for lastTime := (time.Time{}); clock.Sleep(ctx, inspectionInterval) == nil; {
+	var lastTime, lastBroadcastTime time.Time
+	for clock.Sleep(ctx, inspectionInterval) == nil {
 		state, interval := s.getStatus().State, faultProbeInterval
 		switch state {
 		case stateVerified:
@@ -79,8 +83,11 @@ func (s *segment) runPeerChecks(ctx context.Context) {
 		s.needsPeerCheck = false
 		s.mutex.Unlock()
 		if hasChanged || time.Since(lastTime) >= interval {
-			s.checkPeers(state == stateVerified)
-			lastTime = time.Now()
+			skipsBroadcast := state == stateVerified && time.Since(lastBroadcastTime) < broadcastProbeInterval
+			s.checkPeers(skipsBroadcast)
+			if lastTime = time.Now(); !skipsBroadcast {
+				lastBroadcastTime = lastTime
+			}
 		}
 	}
 }
@@ -111,6 +118,11 @@ func (d *Driver) ListStatuses() (statuses []*apiv1.NetworkStatus) {
 
 // CheckNetworks probes the networks of previousStatuses, and returns an error if one has become worse.
 func (d *Driver) CheckNetworks(ctx context.Context, previousStatuses []*apiv1.NetworkStatus) error {
+	if len(d.config.Networks) > 0 {
+		if err := checkSampleTap(); err != nil {
+			return fmt.Errorf("%s could not give a guest its tap: %w", d.config.Host, err)
+		}
+	}
 	var group errgroup.Group
 	for _, previous := range previousStatuses {
 		group.Go(func() error {
@@ -123,6 +135,14 @@ func (d *Driver) CheckNetworks(ctx context.Context, previousStatuses []*apiv1.Ne
 	return group.Wait()
 }
 
+func checkSampleTap() error {
+	device, err := createTap("dlcheck%d")
+	if err != nil {
+		return err
+	}
+	return errors.Join(addGuestHooks(device.link), device.file.Close())
+}
+
 func (d *Driver) checkNetwork(ctx context.Context, previous *apiv1.NetworkStatus) error {
 	if _, exists := d.config.Networks[previous.Name]; !exists {
 		return errors.New("the agent no longer has this --network")
@@ -132,7 +152,15 @@ func (d *Driver) checkNetwork(ctx context.Context, previous *apiv1.NetworkStatus
 		return nil
 	}
 	waitUntilConverged(ctx, func() checkResult { return s.inspectBridge().checkResult })
-	switch path, current := s.checkPeers(false), s.getStatus(); {
+	results := s.checkPeers(false)
+	for previous.State == stateVerified && len(results) == 0 && len(s.listPeers()) > 0 {
+		if clock.Sleep(ctx, inspectionInterval) != nil {
+			return errors.New("no other host has answered a probe, so the network is not verified as it was before the patch")
+		}
+		results = s.checkPeers(false)
+	}
+	// Hosts with the same patch can reach each other, so they count only if no other host has exchanged probes.
+	switch path, current := cmp.Or(getBestPath(selectUncordoned(results)), getBestPath(results)), s.getStatus(); {
 	case current.State > max(previous.State, stateVerified):
 		return errors.New(current.Reason)
 	case previous.HasUplink && !current.HasUplink:
@@ -140,7 +168,7 @@ func (d *Driver) checkNetwork(ctx context.Context, previous *apiv1.NetworkStatus
 	case current.Mtu < previous.Mtu:
 		return fmt.Errorf("the MTU is %d, and was %d before the patch", current.Mtu, previous.Mtu)
 	case previous.State == stateVerified && path != pathUnknown && path != pathComplete:
-		return fmt.Errorf("%s, unlike before the patch", current.Reason)
+		return fmt.Errorf("%s, unlike before the patch", cmp.Or(current.Reason, path.String()+" to a host in service"))
 	}
 	return nil
 }

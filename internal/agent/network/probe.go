@@ -55,6 +55,8 @@ type probeRequest struct {
 	// NeedsOtherPath asks for side.otherPath.
 	NeedsOtherPath bool       `json:"needs_other_path"`
 	Token          probeToken `json:"token"`
+	// IsSourceFaulty says that the source of the attempt cannot hear the guest's announcement.
+	IsSourceFaulty bool `json:"is_source_faulty"`
 	// skipsBroadcast is for repeated checks of a verified path, since a broadcast reaches every guest.
 	skipsBroadcast bool
 }
@@ -70,6 +72,8 @@ type localEndpoint struct {
 type evidence struct {
 	local, remote side
 	path          pathQuality
+	// isCordoned is that of the remote host.
+	isCordoned bool
 }
 
 func (c *connection) sendJSON(kind byte, body any) error {
@@ -97,7 +101,7 @@ func (c *connection) receiveJSON(expectedKind byte, body any) error {
 
 // probePeer measures the path to peer. For an agent without probeProtocol, the remote endpoint stays zero.
 func (d *Driver) probePeer(ctx context.Context, local localEndpoint, peer *nodepb.NetworkPeer, request probeRequest) (evidence, error) {
-	result := evidence{local: side{endpoint: local.endpoint, host: d.config.Host}, remote: side{host: peer.Host}}
+	result := evidence{local: side{endpoint: local.endpoint, host: d.config.Host}, remote: side{host: peer.Host}, isCordoned: peer.IsCordoned}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	conn, err := d.config.Transport.WithProtocols(ListProtocolNames()).Dial(ctx, peer.Address, pki.RoleHost, peer.Host)
@@ -248,5 +252,6 @@ func (d *Driver) inspectRequested(ctx context.Context, request probeRequest, pee
 	if int(request.NICIndex) >= len(destination.ports) {
 		return localEndpoint{}, fmt.Errorf("nic_index is %d, expected less than %d", request.NICIndex, len(destination.ports))
 	}
+	destination.receiver.ports[request.NICIndex].isSourceFaulty.Store(request.IsSourceFaulty)
 	return destination.ports[request.NICIndex].inspectForGuest(ctx), nil
 }

@@ -4,12 +4,10 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"net"
 	"slices"
 	"sync"
 	"unsafe"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -52,9 +50,7 @@ func createProbePort() (*probePort, error) {
 	// The first byte marks the address as unicast and locally administered, and differs from that of generated NICs.
 	p := &probePort{tap: device, address: [6]byte{0x06}, receivedKinds: map[probeToken]probeKinds{}}
 	_, _ = rand.Read(p.address[1:]) // It never fails.
-	// A bridge takes the lowest address of its ports, which must not change with the agent's restart.
-	portAddress := net.HardwareAddr{0xfe, 0xff, 0xff, 0xff, p.address[4], p.address[5]}
-	if err := errors.Join(netlink.LinkSetHardwareAddr(device.link, portAddress), device.useDescriptor(attachProbeFilter)); err != nil {
+	if err := device.useDescriptor(attachProbeFilter); err != nil {
 		return nil, errors.Join(err, device.file.Close())
 	}
 	return p, nil

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -44,9 +43,11 @@ func (p *guestPort) runAction(ctx context.Context, action string) error {
 	if p.network.Program == "" {
 		return nil
 	}
-	output, _, err := p.runProgram(ctx, action)
-	if slices.Contains(strings.Split(output, "\n"), checkOffer) {
-		p.hasProgramCheck.Store(true)
+	hasOffer, _, err := p.runProgram(ctx, action)
+	if hasOffer && action != actionDetach && !p.hasProgramCheck.Swap(true) {
+		if err := os.WriteFile(p.checkMarkerPath, nil, 0o600); err != nil {
+			p.driver.config.Logger.Warn("a later agent will not run the network program's check", "vm", p.vm.Name, "error", err)
+		}
 	}
 	return err
 }
@@ -61,9 +62,9 @@ func (n *nic) runProgramCheck(ctx context.Context) checkResult {
 }
 
 // runProgram returns an error unless status is "0".
-func (n *nic) runProgram(ctx context.Context, action string) (output, status string, err error) {
+func (n *nic) runProgram(ctx context.Context, action string) (hasOffer bool, status string, err error) {
 	marker := rand.Text()
-	output, status, err = runScript(ctx, marker, launcher.Command{
+	output, status, err := runScript(ctx, marker, func(line string) { hasOffer = hasOffer || line == checkOffer+"\n" }, launcher.Command{
 		Arguments: []string{"/bin/sh", "-c", programScript, "sh", marker, fmt.Sprint(programTimeout.Seconds()), n.network.Program, action},
 		Environment: []string{
 			"PATH=" + os.Getenv("PATH"), "TAP=" + n.tapName, "MAC=" + n.address.String(), "NETWORK=" + n.vm.Nics[n.index].Network,
@@ -76,12 +77,12 @@ func (n *nic) runProgram(ctx context.Context, action string) (output, status str
 	} else if status != "0" {
 		err = fmt.Errorf("%s %s has exited with status %s and the output %q", n.network.Program, action, status, strings.TrimSpace(output))
 	}
-	return output, status, err
+	return hasOffer, status, err
 }
 
 // runScript returns the end of the output at the line with marker. A process that the program
 // has left running may keep the pipe open for longer, and its output is discarded.
-func runScript(ctx context.Context, marker string, command launcher.Command) (output, status string, err error) {
+func runScript(ctx context.Context, marker string, handleLine func(string), command launcher.Command) (output, status string, err error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return "", "", err
@@ -108,6 +109,7 @@ func runScript(ctx context.Context, marker string, command launcher.Command) (ou
 		} else if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
 			return "", "", err
 		}
+		handleLine(string(line))
 		output += string(line)
 		output = output[max(0, len(output)-maxOutputBytes):]
 	}

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -68,6 +69,8 @@ type receiverPort struct {
 	directCount   int
 	burstCount    int
 	lastBurstTime time.Time
+	// isSourceFaulty explains why the source keeps getting the guest's frames. It needs no mutex.
+	isSourceFaulty atomic.Bool
 }
 
 // startReceiver takes ownership of taps unless it fails.
@@ -100,7 +103,7 @@ func (p *receiverPort) isAddressedBy(frame []byte) bool {
 
 func (p *receiverPort) isMisrouted() (isMisrouted bool) {
 	p.mirror.runAfterReading(func() { isMisrouted = p.burstCount >= misroutedBurstCount && p.directCount <= 0 })
-	return isMisrouted
+	return isMisrouted && !p.isSourceFaulty.Load()
 }
 
 func (r *receiver) hasMisroutedNIC() bool {

@@ -1,9 +1,11 @@
 package network
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/vishvananda/netlink"
@@ -50,7 +52,8 @@ func (s *segment) inspectBridge() localEndpoint {
 		local.checkResult = newCheckResult(stateBroken, "bridge %s has lost its uplink", s.bridgeName)
 	}
 	if local.isFault() {
-		local.ProbeAddress = [6]byte{}
+		// The guests keep using the MTU of a bridge that is down or gone.
+		local.ProbeAddress, local.MTU = [6]byte{}, cmp.Or(local.MTU, s.local.MTU)
 	} else if local.ProbeAddress != [6]byte{} {
 		local.port = s.port
 	}
@@ -156,7 +159,7 @@ func (s *segment) requestMissingPeers() {
 }
 
 // probePeers returns the evidence from the peers that have answered, other than excludedHost.
-// It waits for no further peer once one path is complete.
+// It waits for no further peer once the path to one that is not cordoned is complete.
 func (s *segment) probePeers(ctx context.Context, local localEndpoint, excludedHost string, request probeRequest) (results []evidence) {
 	peers := slices.DeleteFunc(s.listPeers(), func(peer *nodepb.NetworkPeer) bool { return peer.Host == excludedHost })
 	answers, timeout := make(chan *evidence, len(peers)), peerTimeout
@@ -180,7 +183,7 @@ func (s *segment) probePeers(ctx context.Context, local localEndpoint, excludedH
 	}
 	for range peers {
 		if result := <-answers; result != nil {
-			if results = append(results, *result); result.path == pathComplete {
+			if results = append(results, *result); result.path == pathComplete && !result.isCordoned {
 				break
 			}
 		}
@@ -188,35 +191,46 @@ func (s *segment) probePeers(ctx context.Context, local localEndpoint, excludedH
 	return results
 }
 
-// checkPeers updates the segment's status with new probes, and returns their best path. Concurrent calls share them.
-func (s *segment) checkPeers(skipsBroadcast bool) pathQuality {
-	path, _, _ := s.peerChecks.Do("", func() (any, error) {
+// checkPeers updates the segment's status with new probes, and returns their evidence. Concurrent calls share them.
+func (s *segment) checkPeers(skipsBroadcast bool) []evidence {
+	results, _, _ := s.peerChecks.Do(strconv.FormatBool(skipsBroadcast), func() (any, error) {
 		local := s.inspectBridge()
 		results := s.probePeers(context.Background(), local, "", probeRequest{NeedsOtherPath: local.port != nil, skipsBroadcast: skipsBroadcast})
-		s.applyEvidence(local.endpoint, results)
+		s.applyEvidence(local.endpoint, results, skipsBroadcast)
 		s.inspectBridge()
-		return getBestPath(results), nil
+		return results, nil
 	})
-	return path.(pathQuality)
+	return results.([]evidence)
 }
 
-func (s *segment) applyEvidence(local endpoint, results []evidence) {
+func (s *segment) applyEvidence(local endpoint, results []evidence, skipsBroadcast bool) {
 	worst, isEveryBridgeIsolated := checkResult{}, local.IsIsolated && len(results) > 0
 	for _, result := range results {
-		if next := classifySide(result.local, result.remote, result.path); next.State > worst.State && !local.isFault() {
+		next := classifySide(result.local, result.remote, result.path)
+		if result.isCordoned && !local.IsIsolated {
+			next.State = min(next.State, stateSuspect) // Its better path may lead to a host with the same bad patch.
+		}
+		if next.State > worst.State && !local.isFault() {
 			worst = next
 		}
 		isEveryBridgeIsolated = isEveryBridgeIsolated && result.remote.IsIsolated
 	}
-	if getBestPath(results) == pathComplete {
+	if getBestPath(results) == pathComplete && (worst.State != stateBroken || getBestPath(selectUncordoned(results)) == pathComplete) {
 		worst = checkResult{State: stateVerified}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if skipsBroadcast && s.peerCheckResult.isFault() {
+		return // A concurrent check with broadcasts knows more.
+	}
 	if s.peerCheckResult = worst; isEveryBridgeIsolated && s.hadUplink {
 		// The operator has made it an isolated network.
 		s.hadUplink, s.bestPath = false, pathUnknown
 	}
+}
+
+func selectUncordoned(results []evidence) []evidence {
+	return slices.DeleteFunc(slices.Clone(results), func(result evidence) bool { return result.isCordoned })
 }
 
 func (s *segment) getStatus() *apiv1.NetworkStatus {

@@ -1,7 +1,6 @@
 package network
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -23,6 +22,10 @@ const (
 	// addressGenerationNone is IN6_ADDR_GEN_MODE_NONE.
 	addressGenerationNone = 1
 )
+
+// tapAddress is that of every tap of the agent, and the source of no frame. A bridge takes the lowest address
+// of its ports, so it takes this one only without an uplink, and then keeps it as taps come and go.
+var tapAddress = net.HardwareAddr{0xfe, 0xff, 0xff, 0xff, 0xff, 0xff}
 
 func getDestinationAddress(frame []byte) []byte { return frame[virtioHeaderBytes:][:6] }
 
@@ -69,10 +72,7 @@ func (t *tap) configureLink() (err error) {
 	if err := netlink.LinkSetIP6AddrGenMode(t.link, addressGenerationNone); err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {
 		return err
 	}
-	// A bridge takes the lowest address of its ports, which must not be this one.
-	address := net.HardwareAddr{0xfe, 0xff, 0, 0, 0, 0}
-	_, _ = rand.Read(address[2:]) // It never fails.
-	return errors.Join(netlink.LinkSetHardwareAddr(t.link, address), netlink.LinkSetTxQLen(t.link, tapQueueLength), netlink.LinkSetUp(t.link))
+	return errors.Join(netlink.LinkSetHardwareAddr(t.link, tapAddress), netlink.LinkSetTxQLen(t.link, tapQueueLength), netlink.LinkSetUp(t.link))
 }
 
 func (t *tap) joinBridge(name string) error {

@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,7 +45,7 @@ func (p *guestPort) verifyForBoot(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, bootProbeTimeout)
 		defer cancel()
 		// Other callers may share the probes, so the timeout ends only the wait.
-		startTask(ctx, func(context.Context) { s.checkPeers(s.getCheckResult().State == stateVerified) }).end(ctx)
+		startTask(ctx, func(context.Context) { s.checkPeers(false) }).end(ctx)
 		result = s.getCheckResult()
 	}
 	if result.isFault() && result.State != stateSuspect {
@@ -57,12 +58,30 @@ func (p *guestPort) newFaultError(host string, result checkResult) error {
 	return fmt.Errorf("network %s does not work on %s: %s", p.getNetworkName(), host, result.Reason)
 }
 
+// probeScope says which probes a check of a destination sends. The destination always inspects its own port.
+type probeScope uint8
+
+const (
+	noProbes probeScope = iota
+	unicastProbes
+	allProbes
+)
+
 // checkDestination returns whether the NIC would have its network on the destination of command.
-func (p *guestPort) checkDestination(ctx context.Context, command *nodepb.StartAttempt, skipsBroadcast bool) (checkResult, error) {
+func (p *guestPort) checkDestination(ctx context.Context, command *nodepb.StartAttempt, scope probeScope) (checkResult, error) {
 	local, _ := p.inspectNetwork()
+	isSourceFaulty := local.isFault() || p.isDisconnected.Load()
+	if scope == noProbes {
+		local.port = nil
+	}
+	// The guest's own tap keeps its MTU when the bridge fails.
+	if link, err := getLinkByName(p.tapName); err == nil && local.MTU == 0 && local.isFault() {
+		local.MTU = link.Attrs().MTU
+	}
 	peer := &nodepb.NetworkPeer{Network: p.getNetworkName(), Host: command.Destination, Address: command.DestinationAddress}
 	result, err := p.driver.probePeer(ctx, local, peer, probeRequest{
-		VMID: command.Assignment.Spec.Id, AttemptID: command.Assignment.AttemptId, NICIndex: uint8(p.index), NeedsOtherPath: true, skipsBroadcast: skipsBroadcast,
+		VMID: command.Assignment.Spec.Id, AttemptID: command.Assignment.AttemptId, NICIndex: uint8(p.index),
+		NeedsOtherPath: scope != noProbes, skipsBroadcast: scope != allProbes, IsSourceFaulty: isSourceFaulty,
 	})
 	if err != nil {
 		return checkResult{}, fmt.Errorf("check network %s on %s: %w", peer.Network, peer.Host, err)
@@ -103,7 +122,7 @@ func (i *instance) verifyDestination(ctx context.Context, stream vmm.Stream, com
 	for index, port := range i.ports {
 		group.Go(func() (err error) {
 			results[index] = waitUntilConverged(ctx, func() (result checkResult) {
-				result, err = port.checkDestination(ctx, command, false)
+				result, err = port.checkDestination(ctx, command, allProbes)
 				return result
 			})
 			if err != nil {
@@ -161,7 +180,7 @@ func (s watchedStream) BeginPause() error {
 	return s.Stream.BeginPause()
 }
 
-// migrateWhileVerified ends the pre-copy if one of verifiedPorts loses its network on the destination.
+// migrateWhileVerified ends the pre-copy if a NIC loses its network on the destination. Only verifiedPorts repeat their probes.
 func (i *instance) migrateWhileVerified(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions, verifiedPorts []*guestPort) error {
 	checkCtx, cancelChecks := context.WithCancel(ctx)
 	// The VMM may use precopyCtx until the attempt ends, and ctx with it.
@@ -177,8 +196,12 @@ func (i *instance) migrateWhileVerified(ctx context.Context, stream vmm.Stream, 
 		})
 	}
 	checkPorts := func() error {
-		for _, port := range verifiedPorts {
-			result, _ := port.checkDestination(checkCtx, options.Command, true) // The pre-copy finds a failed link by itself.
+		for _, port := range i.ports {
+			scope := noProbes
+			if slices.Contains(verifiedPorts, port) {
+				scope = unicastProbes
+			}
+			result, _ := port.checkDestination(checkCtx, options.Command, scope) // The pre-copy finds a failed link by itself.
 			if err := port.refuseDestination(options.Command, result); err != nil {
 				return err
 			}

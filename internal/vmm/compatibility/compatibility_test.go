@@ -22,10 +22,10 @@ func TestCheckNamesTheMismatch(t *testing.T) {
 		"unknown CPU": {0, func() { vm.Machine.Cpu, host.Kvm.Cpu.Family = nil, 23 }},
 		"network":     {ReasonNetwork, func() { vm.Spec.Nics = []*apiv1.NicSpec{{Network: "private"}} }},
 		"smaller MTU": {ReasonNetwork, func() {
-			vm.Spec.Nics, vm.SourceNetworks = []*apiv1.NicSpec{{Network: "public"}}, []Network{{"public", 9000}}
+			vm.Spec.Nics, vm.SourceNetworks = []*apiv1.NicSpec{{Network: "public"}}, []Network{{Name: "public", MTU: 9000}}
 		}},
 		"larger MTU": {0, func() {
-			vm.Spec.Nics, vm.SourceNetworks = []*apiv1.NicSpec{{Network: "public"}}, []Network{{"public", 1400}}
+			vm.Spec.Nics, vm.SourceNetworks = []*apiv1.NicSpec{{Network: "public"}}, []Network{{Name: "public", MTU: 1400}}
 		}},
 		"stand-in":                  {ReasonNoStandin, func() { vm.Spec.Vmm = nil }},
 		"no QEMU":                   {ReasonNoQEMU, func() { host.Error = "not found" }},
@@ -58,7 +58,7 @@ func TestCheckNamesTheMismatch(t *testing.T) {
 		host = &apiv1.QemuSupport{MajorVersion: 9, Kvm: &apiv1.AcceleratorSupport{
 			CpuVendor: "AuthenticAMD", CpuFeatures: []string{"aes"}, CpuModels: []string{"EPYC", "Haswell-v4", "host"}, Cpu: newCPU()}}
 		test.change()
-		if err := Check(vm, Host{QEMU: host, Networks: []Network{{"public", 1500}}, LacksStandin: true}); test.expected == 0 {
+		if err := Check(vm, Host{QEMU: host, Networks: []Network{{Name: "public", MTU: 1500}}, LacksStandin: true}); test.expected == 0 {
 			require.NoError(t, err, name)
 		} else {
 			var mismatch *Error

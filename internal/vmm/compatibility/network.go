@@ -2,11 +2,13 @@ package compatibility
 
 import "slices"
 
-// Network is a host's working connection to a network.
+// Network is a host's connection to a network.
 type Network struct {
 	Name string
 	// MTU is zero if it is unknown.
 	MTU uint32
+	// IsBroken takes no guest. The guests that are there may still use MTU.
+	IsBroken bool
 }
 
 // FindNetwork returns the element of networks with name.
@@ -21,7 +23,7 @@ func FindNetwork(networks []Network, name string) (network Network, isFound bool
 func checkNetworks(vm VM, host Host) error {
 	for _, nic := range vm.Spec.Nics {
 		current, _ := FindNetwork(vm.SourceNetworks, nic.Network)
-		if offered, isFound := FindNetwork(host.Networks, nic.Network); !isFound {
+		if offered, isFound := FindNetwork(host.Networks, nic.Network); !isFound || offered.IsBroken {
 			return newError(ReasonNetwork, "it has no working network %s", nic.Network)
 		} else if offered.MTU != 0 && offered.MTU < current.MTU {
 			return newError(ReasonNetwork, "its network %s has an MTU of %d, and the guest may use %d", nic.Network, offered.MTU, current.MTU)

@@ -3,8 +3,9 @@
 package networks
 
 import (
-	"cmp"
+	"math"
 	"slices"
+	"sort"
 
 	"github.com/tidwall/btree"
 
@@ -12,7 +13,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 )
 
-// maxCandidateCount bounds the hosts that one choice of peers examines.
+// maxCandidateCount bounds the hosts that the choice of one peer examines.
 const maxCandidateCount = 32
 
 // Registry is ready to use when it is zero.
@@ -22,8 +23,8 @@ type Registry struct {
 }
 
 type member struct {
-	peer  *nodepb.NetworkPeer
-	state apiv1.NetworkState
+	address string
+	state   apiv1.NetworkState
 }
 
 // SetStatuses replaces those of the host that accepts other hosts at address.
@@ -39,7 +40,7 @@ func (r *Registry) SetStatuses(hostName, address string, statuses []*apiv1.Netwo
 		if r.membersByNetwork[status.Name] == nil {
 			r.membersByNetwork[status.Name] = &btree.Map[string, member]{}
 		}
-		r.membersByNetwork[status.Name].Set(hostName, member{peer: &nodepb.NetworkPeer{Network: status.Name, Host: hostName, Address: address}, state: status.State})
+		r.membersByNetwork[status.Name].Set(hostName, member{address: address, state: status.State})
 	}
 }
 
@@ -60,35 +61,54 @@ func (r *Registry) ListStatuses(hostName string) []*apiv1.NetworkStatus {
 	return r.statusesByHost[hostName]
 }
 
-// SelectPeers takes the hosts that follow hostName by name, which spreads the probes evenly. Faulty
-// and cordoned ones come last, since the hosts that one patch has moved to a wrong VLAN reach each other.
-func (r *Registry) SelectPeers(hostName string, isCordoned func(hostName string) bool) *nodepb.NetworkPeers {
-	getRank := func(m member) int {
-		switch {
-		case m.state > apiv1.NetworkState_NETWORK_STATE_VERIFIED:
-			return 2
-		case isCordoned(m.peer.Host):
-			return 1
-		}
-		return 0
-	}
+// HostInfo is what SelectPeers needs of a host.
+type HostInfo struct {
+	FailureDomain string
+	IsCordoned    bool
+}
+
+// SelectPeers starts from both neighbors of hostName in the order of names, which probably share its rack, and from
+// two hosts far from them, which probably do not. A host then keeps a working peer whichever rack is cut off.
+func (r *Registry) SelectPeers(hostName string, getHost func(hostName string) HostInfo) *nodepb.NetworkPeers {
 	selected := &nodepb.NetworkPeers{}
 	for _, status := range r.statusesByHost[hostName] {
-		var candidates []member
 		members := r.membersByNetwork[status.Name]
-		addCandidate := func(name string, m member) bool {
-			if name == hostName || len(candidates) == maxCandidateCount {
-				return false
+		count := members.Len()
+		ownIndex := sort.Search(count, func(index int) bool {
+			name, _, _ := members.GetAt(index)
+			return name >= hostName
+		})
+		usedNames, usedDomains := []string{hostName}, []string{getHost(hostName).FailureDomain}
+		for _, search := range []struct {
+			offset, step int
+			isFar        bool
+		}{{1, 1, false}, {count / 3, 1, true}, {2 * count / 3, 1, true}, {-1, -1, false}} {
+			var best *nodepb.NetworkPeer
+			bestRank := math.MaxInt
+			for distance := 0; distance < min(count, maxCandidateCount) && bestRank > 0; distance++ {
+				name, m, _ := members.GetAt((ownIndex + search.offset + distance*search.step + 2*count) % count)
+				info := getHost(name)
+				if rank := rankPeer(m, info, search.isFar, usedDomains); rank < bestRank && !slices.Contains(usedNames, name) {
+					best, bestRank = &nodepb.NetworkPeer{Network: status.Name, Host: name, Address: m.address, IsCordoned: info.IsCordoned}, rank
+				}
 			}
-			candidates = append(candidates, m)
-			return true
-		}
-		members.Ascend(hostName+"\x00", addCandidate)
-		members.Scan(addCandidate)
-		slices.SortStableFunc(candidates, func(a, b member) int { return cmp.Compare(getRank(a), getRank(b)) })
-		for _, m := range candidates[:min(len(candidates), nodepb.NetworkPeerCount)] {
-			selected.Peers = append(selected.Peers, m.peer)
+			if best != nil {
+				selected.Peers, usedNames, usedDomains = append(selected.Peers, best), append(usedNames, best.Host), append(usedDomains, getHost(best.Host).FailureDomain)
+			}
 		}
 	}
 	return selected
+}
+
+// rankPeer puts faulty and cordoned hosts last, since the hosts that one patch has moved to a wrong VLAN reach each other.
+func rankPeer(m member, info HostInfo, isFar bool, usedDomains []string) int {
+	switch {
+	case m.state > apiv1.NetworkState_NETWORK_STATE_VERIFIED:
+		return 3
+	case info.IsCordoned:
+		return 2
+	case isFar && info.FailureDomain != "" && slices.Contains(usedDomains, info.FailureDomain):
+		return 1
+	}
+	return 0
 }

@@ -31,7 +31,10 @@ type Offer struct {
 // NetworkSet is a comparable set of networks with their MTUs. Its zero value is empty.
 type NetworkSet struct{ joinedEntries string }
 
-// NewNetworkSet returns the set of names, without those that statuses report as broken.
+// brokenSuffix follows the entry of a broken network.
+const brokenSuffix = "!"
+
+// NewNetworkSet returns the set of names, with what statuses report of them.
 func NewNetworkSet(names []string, statuses ...*apiv1.NetworkStatus) NetworkSet {
 	var entries []string
 	for _, name := range names {
@@ -39,9 +42,11 @@ func NewNetworkSet(names []string, statuses ...*apiv1.NetworkStatus) NetworkSet 
 		if index := slices.IndexFunc(statuses, func(other *apiv1.NetworkStatus) bool { return other.Name == name }); index >= 0 {
 			status = statuses[index]
 		}
-		if status.GetState() != apiv1.NetworkState_NETWORK_STATE_BROKEN {
-			entries = append(entries, fmt.Sprint(name, "=", status.GetMtu()))
+		entry := fmt.Sprint(name, "=", status.GetMtu())
+		if status.GetState() == apiv1.NetworkState_NETWORK_STATE_BROKEN {
+			entry += brokenSuffix
 		}
+		entries = append(entries, entry)
 	}
 	return NetworkSet{strings.Join(entries, ",")}
 }
@@ -49,8 +54,9 @@ func NewNetworkSet(names []string, statuses ...*apiv1.NetworkStatus) NetworkSet 
 func (s NetworkSet) listNetworks() (networks []compatibility.Network) {
 	for entry := range strings.SplitSeq(s.joinedEntries, ",") {
 		if name, mtuText, isEntry := strings.Cut(entry, "="); isEntry {
+			mtuText, isBroken := strings.CutSuffix(mtuText, brokenSuffix)
 			mtu, _ := strconv.ParseUint(mtuText, 10, 32) // NewNetworkSet has formatted it.
-			networks = append(networks, compatibility.Network{Name: name, MTU: uint32(mtu)})
+			networks = append(networks, compatibility.Network{Name: name, MTU: uint32(mtu), IsBroken: isBroken})
 		}
 	}
 	return networks

@@ -21,7 +21,7 @@ func (s *Scheduler) recordPreviousNetworks(member *Member) {
 // countNetworkImpact adds a final attempt's frames and network state to w, its drain or wave.
 func (s *Scheduler) countNetworkImpact(w *Wave, v *VM, a *Attempt) {
 	metrics := a.Result.GetMetrics()
-	if droppedCount := metrics.GetDroppedFrameCount(); droppedCount > 0 {
+	if droppedCount := metrics.GetDroppedFrameCount(); droppedCount > 0 || metrics.GetLacksFrameForwarding() && metrics.GetPauseStartUnixNs() != 0 {
 		w.edit().Drain.DroppedFrameCount += droppedCount
 		s.CountLongPause(a) // TCP resends a frame only after 200 ms.
 	}
