@@ -17,14 +17,14 @@ func (fakeStartService) StartVm(_ context.Context, request *apiv1.StartVmRequest
 	return &apiv1.Vm{Spec: &apiv1.VmSpec{Name: request.Name}, State: apiv1.VmState_VM_STATE_STARTING}, nil
 }
 
-func TestStartLostAlsoStartsVMsInTheUnknownState(t *testing.T) {
+func TestStartLostStartsVMsInTheUnknownStateOnRequest(t *testing.T) {
 	for state, expected := range map[apiv1.VmState]apiv1.VmState{
 		apiv1.VmState_VM_STATE_LOST:    apiv1.VmState_VM_STATE_STARTING,
 		apiv1.VmState_VM_STATE_UNKNOWN: apiv1.VmState_VM_STATE_STARTING,
 		apiv1.VmState_VM_STATE_STOPPED: apiv1.VmState_VM_STATE_STOPPED,
 	} {
 		vms := []*apiv1.Vm{{Spec: &apiv1.VmSpec{Name: "vm"}, State: state}}
-		require.NoError(t, requestStarts(t.Context(), &apiclient.Client{OperatorServiceClient: fakeStartService{}}, vms, false))
+		require.NoError(t, requestStarts(t.Context(), &apiclient.Client{OperatorServiceClient: fakeStartService{}}, vms, true))
 		require.Equal(t, expected, vms[0].State, state)
 	}
 }
