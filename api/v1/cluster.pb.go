@@ -337,7 +337,7 @@ type ClusterStatus struct {
 	Refusals         []string `protobuf:"bytes,23,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The leader answers INVALID_ARGUMENT to a request with a field that it lacks. Earlier releases ignore the field.
 	RefusesUnknownFields bool `protobuf:"varint,50,opt,name=refuses_unknown_fields,json=refusesUnknownFields,proto3" json:"refuses_unknown_fields,omitempty"`
-	// While the records are closed the leader admits no node, so only the counts of records are set.
+	// While the records are closed the leader admits no node, so only the counts of records are set, and every segment is degraded and unreported.
 	Reconciliation *Reconciliation `protobuf:"bytes,60,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

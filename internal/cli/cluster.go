@@ -121,6 +121,14 @@ func newProcessTable(nodes []localcluster.NodeState) table {
 func addClusterFields(fields *table, status *apiv1.ClusterStatus) {
 	fields.addField("Leader", status.Leader)
 	addRecordsFields(fields, status.Reconciliation)
+	if state := status.Reconciliation.GetState(); state == apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES || state == apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION {
+		const format = "%d, in an unknown state while the records are closed"
+		fields.addField("Hosts", fmt.Sprintf(format, status.HostCount))
+		fields.addField("Store nodes", fmt.Sprintf(format, status.StoreCount))
+		fields.addField("Disks", fmt.Sprintf(format, status.DiskCount))
+		fields.addField("VMs", fmt.Sprintf(format, status.VmCount))
+		return
+	}
 	fields.addField("Hosts", fmt.Sprintf("%d of %d connected, %d cordoned", status.ConnectedHostCount, status.HostCount, status.CordonedHostCount))
 	fields.addField("Store nodes", fmt.Sprintf("%d of %d connected", status.ConnectedStoreCount, status.StoreCount))
 	disks := fmt.Sprintf("%d, with %d of %d segments degraded", status.DiskCount, status.DegradedSegmentCount, status.SegmentCount)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -97,7 +98,12 @@ func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, d
 	}
 	stop := StartProgress(command, describe)
 	err = writeBackup(command.Context(), client, grant, backup, overwrite, &progress)
-	if stop(); err != nil {
+	stop()
+	if lostRanges := progress.ListLostRanges(); err == nil && len(lostRanges) > 0 {
+		// The manifest is empty.
+		err = errors.Join(reportLostRanges(command, lostRanges, path), os.Remove(path+image.ManifestSuffix))
+	}
+	if err != nil {
 		return fmt.Errorf("snapshot %s of disk %s: %w", e.snapshotName, diskName, err)
 	}
 	result := map[string]any{"disk": diskName, "snapshot": e.snapshotName, "size_bytes": grant.SizeBytes, "data_bytes": progress.DataBytes.Load()}
@@ -118,6 +124,9 @@ func writeBackup(ctx context.Context, client *apiclient.Client, grant *apiv1.Gra
 		manifest, err := backup.Export(source, files[0], progress)
 		if err != nil {
 			return err
+		}
+		if manifest == nil && cmp.Or(checkExportTarget(backup.Path, false), checkExportTarget(backup.Path+image.ManifestSuffix, false)) != nil {
+			return newLostBlocksRefusal(backup.Path)
 		}
 		return cmp.Or(atomicfile.WriteBytes(manifest)(files[1]), checkExportTarget(backup.Path, overwrite))
 	})

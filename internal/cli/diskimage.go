@@ -119,8 +119,8 @@ func exportToFile(command *cobra.Command, view *apiv1.Disk, disk *image.Disk, pa
 		case err != nil:
 		case view.IsIncomplete:
 			return fmt.Errorf("its import has not completed, so %s is not replaced; export to a new file", path)
-		case len(progress.ListLostOffsets()) > 0:
-			return fmt.Errorf("it has lost blocks, so %s is not replaced; export to a new file", path)
+		case len(progress.ListLostRanges()) > 0:
+			return newLostBlocksRefusal(path)
 		case !overwrite:
 			return fmt.Errorf("%s was created during the export; pass --overwrite to replace it", path)
 		}
@@ -135,16 +135,27 @@ func exportToFile(command *cobra.Command, view *apiv1.Disk, disk *image.Disk, pa
 		}
 		return checkTarget()
 	})
-	lostOffsets := progress.ListLostOffsets()
-	if err == nil && view.IsIncomplete && len(lostOffsets) == 0 {
+	lostRanges := progress.ListLostRanges()
+	if err == nil && view.IsIncomplete && len(lostRanges) == 0 {
 		return fmt.Errorf("its import has not completed, so %s has only a part of its image", path)
-	} else if err != nil || len(lostOffsets) == 0 {
+	} else if err != nil || len(lostRanges) == 0 {
 		return err
 	}
-	for _, offset := range lostOffsets {
-		command.PrintErrf("Lost %d bytes at offset %d.\n", vdisk.BlockBytes, offset)
+	return reportLostRanges(command, lostRanges, path)
+}
+
+func newLostBlocksRefusal(path string) error {
+	return fmt.Errorf("it has lost blocks, so %s is not replaced; export to a new file", path)
+}
+
+// reportLostRanges prints the ranges for which the export at path has zeros, and returns the command's error.
+func reportLostRanges(command *cobra.Command, lostRanges []image.ByteRange, path string) error {
+	var lostBytes int64
+	for _, lost := range lostRanges {
+		command.PrintErrf("Lost %d bytes at offset %d.\n", lost.Length, lost.Offset)
+		lostBytes += lost.Length
 	}
-	return fmt.Errorf("%d blocks have no intact copy; %s has zeros for them, and all other data", len(lostOffsets), path)
+	return fmt.Errorf("%d blocks have no intact copy; %s has zeros for them, and all other data", lostBytes/vdisk.BlockBytes, path)
 }
 
 // copyDisk runs copyData under useDisk, with progress output. source is nil for an export.

@@ -95,7 +95,8 @@ func waitForRemoval(command *cobra.Command, client *apiclient.Client, store *api
 
 func newStoreMaintenanceCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("maintenance NAME", "Suspend the replacement of a store node for a planned outage")
-	command.Long = command.Short + ".\n\nIt fails if some segment would have no quorum without the node and those that are already in maintenance."
+	command.Long = command.Short + ".\n\nIt fails if some segment would have no quorum without the node and those that are already in maintenance. " +
+		"It first waits, usually up to 6 s, until the other replicas have heard from the hosts of their VMs."
 	request := &apiv1.SetStoreMaintenanceRequest{}
 	duration := time.Hour
 	command.Flags().Var((*DurationValue)(&duration), "duration", "end the maintenance after this long")

@@ -11,7 +11,7 @@ A write completes on two of three replicas, because requests must complete with 
 | Requests wait for `disk recover` | A survivor that has every write and one that missed the last are in the same state. Serving either automatically would be a wrong read in the second case. |
 | A survivor that was behind gives old and new blocks | Each block is its newest surviving version. A consistent earlier image would need the overwritten versions, and would discard further completed writes. |
 | Two nodes with damaged metadata need it too | Each lost commit may have held the same write, and its contents are unknown. Both keep their other commits, and the recovery merges all three replicas, so only such a write is lost. |
-| A segment without a survivor reads as zeros | This is a choice, which keeps the disk's other segments exportable. The plan names the range, and the operator confirms it. |
+| A segment without a survivor has no data | It read as zeros until [reads of it were made to fail](../bugs/store/k16-lost-segment-reads-zeros.md). The plan names the range, and the operator confirms it. |
 
 The avoidable parts have their own entries: [a last commit with two damaged pages](../bugs/store/two-damaged-pages-lose-write.md), [a directory that only looks empty](../bugs/store/empty-survivor-ends-restore-wait.md) and [a restore across a recovery](../bugs/controller/restore-forgets-recovery.md).
 

@@ -82,8 +82,18 @@ func TestSegmentWithoutASurvivorDoesNotBlockTheOthers(t *testing.T) {
 	s.importImage()
 	wipeNodes(t, c, "store-3", "store-4", "store-5")
 	s.waitForOutput("drainless disk list", "(has lost its replica.*){3}")
-	require.Contains(t, s.recoverDisk(), "will read as zeros")
-	s.runScript("drainless disk export data exported; truncate --size 64M image; truncate --size 128M image; cmp image exported")
+	require.Contains(t, s.recoverDisk(), "reads of the segment will fail")
+	s.runScript("drainless snapshot create recovered --disk data; cp image original; truncate --size 64M image; truncate --size 128M image")
+	for _, flags := range []string{"", "--snapshot recovered"} {
+		output, err := s.tryScript("drainless disk export data exported " + flags)
+		require.Error(t, err)
+		require.Contains(t, output, "Lost 67108864 bytes at offset 67108864.")
+		output, err = s.tryScript("drainless disk export data original --overwrite " + flags)
+		require.Error(t, err)
+		require.Contains(t, output, "is not replaced")
+		s.runScript("cmp image exported; test ! -e exported.json; rm exported")
+	}
+	s.runScript("drainless disk import data original --overwrite; drainless disk export data exported; cmp original exported")
 }
 
 func TestDiskWithoutARecordIsAdoptedAndExported(t *testing.T) {

@@ -121,6 +121,8 @@ func (e storageEnvironment) IsStoreRebooting(name string) bool {
 func (e storageEnvironment) IsStoreDown(name string) bool  { return e.c.Machines.IsStoreDown(name) }
 func (e storageEnvironment) NotifyStore(s *segments.Store) { e.c.Machines.UpdateStore(s) }
 
+func (e storageEnvironment) NotifyTopic(topic Topic) { e.c.config.Sink.Notify(topic) }
+
 func (e storageEnvironment) RecordRefusal(name, cause string) {
 	e.c.Features.RecordRefusal(pki.Identity{Name: name, Role: pki.RoleStore}, cause)
 }

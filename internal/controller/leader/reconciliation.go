@@ -151,10 +151,13 @@ func newClosedStatus(records []record.Record) *apiv1.ClusterStatus {
 			result.StoreCount++
 		case *record.Disk:
 			result.DiskCount++
+			result.SegmentCount += uint32(len(value.Segments))
 		case *record.Vm:
 			result.VmCount++
 		}
 	}
+	// No store node has reported, so no segment is known to be healthy.
+	result.DegradedSegmentCount, result.UnreportedSegmentCount = result.SegmentCount, result.SegmentCount
 	return result
 }
 

@@ -1356,9 +1356,11 @@ type SegmentDescription struct {
 	// The version in which the replica last became a member. It has the generation of the data.
 	JoinedVersion uint32 `protobuf:"varint,8,opt,name=joined_version,json=joinedVersion,proto3" json:"joined_version,omitempty"`
 	// The grants of grant_holders, and the stop mark. A node of release 1396873 omits them.
-	Grants        []*KnownGrant `protobuf:"bytes,40,rep,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Grants []*KnownGrant `protobuf:"bytes,40,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The last version in which the replica has voted since joined_version, or zero if that is unknown or its node has lost data since.
+	LastVotingVersion uint32 `protobuf:"varint,50,opt,name=last_voting_version,json=lastVotingVersion,proto3" json:"last_voting_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SegmentDescription) Reset() {
@@ -1452,6 +1454,13 @@ func (x *SegmentDescription) GetGrants() []*KnownGrant {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *SegmentDescription) GetLastVotingVersion() uint32 {
+	if x != nil {
+		return x.LastVotingVersion
+	}
+	return 0
 }
 
 // KnownGrant is a vdisk.Grant.
@@ -2747,7 +2756,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x0eawaited_voters\x18\x19 \x01(\rR\rawaitedVoters\x122\n" +
 	"\x15has_unreadable_chunks\x182 \x01(\bR\x13hasUnreadableChunks\x12.\n" +
 	"\x13active_grant_number\x183 \x01(\rR\x11activeGrantNumber\x12*\n" +
-	"\x11is_awaiting_owner\x184 \x01(\bR\x0fisAwaitingOwner\"\xf4\x02\n" +
+	"\x11is_awaiting_owner\x184 \x01(\bR\x0fisAwaitingOwner\"\xa4\x03\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
@@ -2758,7 +2767,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\x12#\n" +
 	"\rgrant_holders\x18\a \x03(\tR\fgrantHolders\x12%\n" +
 	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\x120\n" +
-	"\x06grants\x18( \x03(\v2\x18.drainless.v1.KnownGrantR\x06grants\"U\n" +
+	"\x06grants\x18( \x03(\v2\x18.drainless.v1.KnownGrantR\x06grants\x12.\n" +
+	"\x13last_voting_version\x182 \x01(\rR\x11lastVotingVersion\"U\n" +
 	"\n" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +

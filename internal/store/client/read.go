@@ -103,11 +103,12 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	}
 
 	data, missingIndex := assembleRead(op)
-	awaitsThirdVoter := data == nil && op.segment.sharedSlots == 0 && op.dataAnswered != op.segment.dataSlots && op.segment.isQuorum(op.dataAnswered)
+	isLost := data == nil && lacksOnlyLostRanges(op)
+	awaitsThirdVoter := data == nil && !isLost && op.segment.sharedSlots == 0 && op.dataAnswered != op.segment.dataSlots && op.segment.isQuorum(op.dataAnswered)
 	switch {
 	case data != nil:
 		s.finishOperation(op, data, nil)
-	case op.dataAnswered == op.segment.dataSlots:
+	case op.dataAnswered == op.segment.dataSlots || isLost:
 		s.reportDataLoss(op, missingIndex)
 	case op.dataRequested&^op.dataAnswered == 0:
 		testhook.MarkBranch("client.payload-stale")
@@ -167,7 +168,7 @@ func findSources(op *operation, index int) slotSet {
 	}
 	var sources slotSet
 	for slot, block := range blocks {
-		isIntact := block.State == wire.BlockZero || block.State == wire.BlockData && op.copies[slot].data != nil
+		isIntact := block.State == wire.BlockZero && block.Version != vdisk.LostVersion || block.State == wire.BlockData && op.copies[slot].data != nil
 		if !op.answered.has(slot) || !isIntact {
 			continue
 		}
@@ -233,7 +234,7 @@ func (s *session) reportDataLoss(op *operation, index int) {
 		return
 	}
 	block := a.layout.GetDiskBlock(op.segment.index, op.firstBlock+uint64(index))
-	s.finishOperation(op, nil, fmt.Errorf("read block %d of disk %s: %w", block, a.grant.Disk, ErrDataLoss))
+	s.finishOperation(op, nil, fmt.Errorf("read block %d of disk %s: %w", block, a.grant.Disk, classifyDataLoss(op)))
 }
 
 // hedgeRead asks the remaining replicas for the payload, and steers later reads

@@ -38,7 +38,7 @@ func (k SegmentKey) isLayer() bool { return k.Index/layerIndexBit == 1 }
 // getRoot returns the key of the segment of a layer, and any other key unchanged.
 func (k SegmentKey) getRoot() SegmentKey {
 	if k.isLayer() {
-		k.Index %= 1 << layerSlotShift
+		k.Index &= RetiredIndexBit | (1<<layerSlotShift - 1)
 	}
 	return k
 }

@@ -20,7 +20,7 @@ func newVersion(epoch, sequence uint64) vdisk.Version {
 
 // fillBlock writes contents that identify the segment, the block and the version.
 func fillBlock(page []byte, key SegmentKey, block uint64, version vdisk.Version) {
-	for i, value := range []uint64{uint64(key.Disk), uint64(key.Index), block, uint64(version.Epoch), version.Sequence} {
+	for i, value := range []uint64{uint64(key.Disk), uint64(key.Index &^ RetiredIndexBit), block, uint64(version.Epoch), version.Sequence} {
 		binary.LittleEndian.PutUint64(page[8*i:], value+1)
 	}
 	for filledBytes := 40; filledBytes < pageBytes; filledBytes *= 2 {
@@ -243,6 +243,9 @@ func requireAccounting(t testing.TB, e *Engine) {
 			}
 			require.InDelta(t, maskBytes, unusedBytes, maskBytes)
 			pageCount -= len(set.pages) - countLostPages(set.pages)
+			if set.current.isEmpty() {
+				continue // No block needs these pages, so damage to them is never repaired.
+			}
 			var load pageLoad
 			load.addPages(chunkReference{s, c.index}, set, set.selectEntryPages())
 			e.loadPages(&load, PendingRead.Finish)

@@ -126,6 +126,12 @@ func (r *crashRun) mutate() {
 		metadata := slices.Repeat([]byte{byte(r.sequence)}, []int{0, 100, 100, 5000, 70_000}[r.random.IntN(5)])
 		position, err := r.engine.SetMetadata(key, metadata)
 		r.record(position, err, func(m model) { m.ensureSegment(key).metadata = metadata })
+	case hasRandomCuts && r.sequence%3 > 0:
+		position, err := r.engine.RetireSegment(key)
+		r.record(position, err, func(m model) {
+			m[key.GetRetired()] = m[key]
+			delete(m, key)
+		})
 	default:
 		position, err := r.engine.DeleteSegment(key)
 		r.record(position, err, func(m model) { delete(m, key) })

@@ -63,6 +63,8 @@ type transfer struct {
 	}
 	file   *directoryFile
 	blocks []Block
+	// jobCount is the queue's submittedCount when the transfer was prepared, or zero while it is idle.
+	jobCount atomic.Uint64
 	// read is set last. It orders the other fields before the reaper's use of them.
 	read atomic.Pointer[queuedRead]
 }
@@ -126,9 +128,17 @@ func (q *ReadQueue) Submit(jobs ...ReadJob) {
 	q.submitJobs(jobs...)
 }
 
-// GetCounts returns the number of jobs that have been submitted, and that have run.
-func (q *ReadQueue) GetCounts() (submittedCount, completedCount uint64) {
-	return q.submittedCount.Load(), q.completedCount.Load()
+// GetSubmittedCount returns the number of jobs that have been submitted.
+func (q *ReadQueue) GetSubmittedCount() uint64 { return q.submittedCount.Load() }
+
+// HasFinished reports whether jobCount jobs have run, and no transfer from the time of that GetSubmittedCount is pending.
+func (q *ReadQueue) HasFinished(jobCount uint64) bool {
+	for index := range q.transfers {
+		if count := q.transfers[index].jobCount.Load(); count != 0 && count <= jobCount {
+			return false
+		}
+	}
+	return q.completedCount.Load() >= jobCount
 }
 
 // Close runs the remaining jobs. No call of Submit may be running or follow.
@@ -173,6 +183,7 @@ func (q *ReadQueue) prepareTransfer(batch *submission, read *queuedRead, blocks 
 	// The job keeps data alive, and the heap does not move it.
 	t.control.address, t.control.sizeBytes = uint64(uintptr(unsafe.Pointer(&data[0]))), uint64(len(data))
 	read.referenceCount.Add(1)
+	t.jobCount.Store(q.submittedCount.Load())
 	t.read.Store(read)
 	batch.transfers = append(batch.transfers, t)
 }
@@ -250,6 +261,7 @@ func (q *ReadQueue) completeTransfer(t *transfer, resultBytes int64) {
 	t.file.releaseHandle()
 	t.blocks[0].isLoaded = resultBytes == int64(t.control.sizeBytes)
 	t.file, t.blocks = nil, nil
+	t.jobCount.Store(0)
 	q.idle <- t
 	q.releaseRead(read)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -119,4 +120,32 @@ func TestUnsyncedFileKeepsItsDescriptor(t *testing.T) {
 	require.NoError(t, written.Close())
 	_, err = written.ReadAt(allocateAligned(pageBytes), 0)
 	require.ErrorIs(t, err, os.ErrClosed)
+}
+
+func TestLaterReadsDoNotHideAPendingTransfer(t *testing.T) {
+	queue, err := NewReadQueue()
+	require.NoError(t, err)
+	defer queue.Close()
+	e := openEngine(t, openTestDirectory(t, t.TempDir()), MinFileBytes)
+	defer e.Close()
+	writeBlock(t, e, 0, 1)
+	commitLog(t, e)
+	var finished sync.WaitGroup
+	newJob := func() *testReadJob {
+		finished.Add(1)
+		return &testReadJob{read: e.BeginRead(testKey, ViewHighest, 0, make([]Block, 1), allocateAligned(pageBytes)), finished: &finished}
+	}
+	// The transfer of the first job is prepared, and stays pending since it is not submitted.
+	queue.submittedCount.Add(1)
+	var batch submission
+	hung := &queuedRead{job: newJob()}
+	for blocks, data := range hung.job.GetPendingRead().iterateRuns() {
+		queue.prepareTransfer(&batch, hung, blocks, data)
+	}
+	queue.Submit(newJob())
+	require.Eventually(t, func() bool { return queue.completedCount.Load() == 1 }, time.Minute, time.Millisecond)
+	require.False(t, queue.HasFinished(1))
+	queue.submitBatch(&batch)
+	finished.Wait()
+	require.True(t, queue.HasFinished(1))
 }

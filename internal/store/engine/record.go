@@ -33,6 +33,7 @@ const (
 	recordPagedSlot                               // slot, is in index.pagedSlots
 	recordPagedLoss                               // block, version, checksum
 	recordLayerTable                              // see appendLayerTable
+	recordRetire                                  // no fields
 )
 
 const (
@@ -168,6 +169,8 @@ func (x *index) applyRecord(d *decoder) error {
 		x.setMetadata(s, d.readBlob())
 	case recordDelete:
 		x.deleteSegment(s)
+	case recordRetire:
+		x.retireSegment(s)
 	case recordMove:
 		// The entry is absent if a later image in the same checkpoint supplies it.
 		if block, from, to := d.readUint64(), d.readLocation(), d.readLocation(); to != zeroLocation {

@@ -21,7 +21,7 @@ const (
 var replayBufferPool = sync.Pool{New: func() any { return new([replayBatchBytes]byte) }}
 
 // parallelReplay divides the segments among goroutines with one index each. No record concerns two segments,
-// apart from the layers of one.
+// apart from the layers and the retired key of one.
 type parallelReplay struct {
 	workers    []*replayWorker
 	goroutines sync.WaitGroup
@@ -104,7 +104,7 @@ func (e *Engine) replayRecords(records []byte, formatVersion uint32) error {
 			continue
 		}
 		d.readUint8()
-		key := SegmentKey{Disk: vdisk.ID(d.readUint64()), Index: d.readUint32()}.getRoot()
+		key := SegmentKey{Disk: vdisk.ID(d.readUint64()), Index: d.readUint32() &^ RetiredIndexBit}.getRoot()
 		w := r.workers[mixBits(mixBits(uint64(key.Disk))+uint64(key.Index))%uint64(len(r.workers))]
 		if d.skipFields(kind); d.isTruncated {
 			return errTruncatedRecord
@@ -197,6 +197,6 @@ func (d *decoder) skipFields(kind recordKind) {
 		d.readBytes(pagedLossRecordBytes - recordPrefixBytes)
 	case recordUnpagedChunkImage:
 		d.skipUnpagedChunkImage()
-	default: // A deletion has no fields, and the worker refuses an unknown kind.
+	default: // A deletion or a retirement has no fields, and the worker refuses an unknown kind.
 	}
 }

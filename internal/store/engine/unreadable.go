@@ -110,6 +110,18 @@ func (e *Engine) ListUnreadableChunks() []UnreadableChunk {
 	return slices.Clone(e.unreadable.chunks)
 }
 
+// ListUnreadableExtents returns the blocks that have a version in the chunk's index pages, without that version.
+func (e *Engine) ListUnreadableExtents(unreadable UnreadableChunk) (extents []Extent) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if set := e.findUnreadableSet(unreadable); set != nil {
+		for offset := range set.current.iterateOffsets() {
+			extents = appendExtent(extents, Extent{FirstBlock: uint64(unreadable.Chunk)*ChunkBlocks + uint64(offset), BlockCount: 1})
+		}
+	}
+	return extents
+}
+
 // HasRestoredVersions reports whether memory has exactly the versions of the chunk's index pages, as
 // their digest shows. It cannot tell once one of those has been overwritten.
 func (e *Engine) HasRestoredVersions(unreadable UnreadableChunk) bool {

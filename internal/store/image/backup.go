@@ -121,16 +121,17 @@ func LoadBackup(path string) (*Backup, error) {
 	return b, nil
 }
 
-// Export writes source to file, which is empty, and returns the contents of the manifest.
+// Export writes source to file, which is empty, and returns the contents of the manifest. It writes
+// zeros for Progress.ListLostRanges, and then returns no manifest, so that nothing restores or builds on the file.
 func (b *Backup) Export(source *Snapshot, file *os.File, progress *Progress) (manifest []byte, err error) {
 	var checksum blockChecksum
 	regions := newDataMap(b.SizeBytes)
-	if b.base == nil {
+	if source.listsLostBlocks = true; b.base == nil {
 		err = exportRaw(source, file, &checksum, regions, progress)
 	} else {
 		err = b.exportOverlay(source, file, &checksum, regions, progress)
 	}
-	if err != nil {
+	if err != nil || len(progress.ListLostRanges()) > 0 {
 		return nil, err
 	}
 	b.FormatVersion, b.Checksum, b.DataMap = manifestFormatVersion, checksum.String(), regions.encode()

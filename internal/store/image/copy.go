@@ -32,8 +32,8 @@ var zeroBlock [blockBytes]byte
 type Progress struct {
 	DoneBytes, DataBytes atomic.Uint64
 
-	mutex       sync.Mutex
-	lostOffsets []int64
+	mutex      sync.Mutex
+	lostRanges []ByteRange
 }
 
 // Import replaces the contents of the disk with the first imageBytes of image,

@@ -1,6 +1,7 @@
 package image
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,7 @@ import (
 )
 
 // Export writes the disk to image, an empty regular file, with a hole for each zero
-// block and each block of ListLostOffsets.
+// block and each of ListLostRanges.
 func (d *Disk) Export(image *os.File, progress *Progress) error {
 	if err := image.Truncate(d.sizeBytes); err != nil {
 		return err
@@ -30,7 +31,9 @@ func (d *Disk) Export(image *os.File, progress *Progress) error {
 func (d *Disk) exportChunk(image io.WriterAt, offset, length int64, progress *Progress) error {
 	request := newRequest(vdisk.OperationRead, offset, length)
 	if err := d.execute(request); errors.Is(err, client.ErrDataLoss) {
-		return d.exportIntactBlocks(image, offset, length, progress)
+		return progress.bisectLoss(ByteRange{offset, length}, err,
+			func(part ByteRange) error { return d.exportChunk(image, part.Offset, part.Length, progress) },
+			func() error { return nil })
 	} else if err != nil {
 		return fmt.Errorf("read the disk at offset %d: %w", offset, err)
 	}
@@ -48,26 +51,37 @@ func (d *Disk) exportChunk(image io.WriterAt, offset, length int64, progress *Pr
 	return nil
 }
 
-// exportIntactBlocks bisects a range that has a lost block.
-func (d *Disk) exportIntactBlocks(image io.WriterAt, offset, length int64, progress *Progress) error {
-	if length > blockBytes {
-		firstLength := length / blockBytes / 2 * blockBytes
-		if err := d.exportChunk(image, offset, firstLength, progress); err != nil {
+// ByteRange is a part of a disk.
+type ByteRange struct{ Offset, Length int64 }
+
+// bisectLoss follows a read of failed that has returned a client.ErrDataLoss. If all of the
+// range is lost it lists that and calls writeZeros. Otherwise it passes both halves to copyPart.
+func (p *Progress) bisectLoss(failed ByteRange, readErr error, copyPart func(ByteRange) error, writeZeros func() error) error {
+	if failed.Length > blockBytes && !errors.Is(readErr, client.ErrLostRange) {
+		firstLength := failed.Length / blockBytes / 2 * blockBytes
+		if err := copyPart(ByteRange{failed.Offset, firstLength}); err != nil {
 			return err
 		}
-		return d.exportChunk(image, offset+firstLength, length-firstLength, progress)
+		return copyPart(ByteRange{failed.Offset + firstLength, failed.Length - firstLength})
 	}
-	progress.DoneBytes.Add(blockBytes)
-	progress.mutex.Lock()
-	defer progress.mutex.Unlock()
-	progress.lostOffsets = append(progress.lostOffsets, offset)
-	return nil
+	p.DoneBytes.Add(uint64(failed.Length))
+	p.mutex.Lock()
+	p.lostRanges = append(p.lostRanges, failed)
+	p.mutex.Unlock()
+	return writeZeros()
 }
 
-// ListLostOffsets returns the sorted byte offsets of the blocks of which an export
-// has found no intact copy.
-func (p *Progress) ListLostOffsets() []int64 {
+// ListLostRanges returns the maximal ranges of which an export has found no intact copy, in ascending order.
+func (p *Progress) ListLostRanges() (ranges []ByteRange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.Sorted(slices.Values(p.lostOffsets))
+	slices.SortFunc(p.lostRanges, func(a, b ByteRange) int { return cmp.Compare(a.Offset, b.Offset) })
+	for _, lost := range p.lostRanges {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].Offset+ranges[last].Length == lost.Offset {
+			ranges[last].Length += lost.Length
+		} else {
+			ranges = append(ranges, lost)
+		}
+	}
+	return ranges
 }

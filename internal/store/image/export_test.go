@@ -36,13 +36,13 @@ func (s *damagedSession) Submit(requests []*vdisk.Request) {
 
 func TestExportKeepsEveryIntactBlock(t *testing.T) {
 	const sizeBytes = 2*chunkBytes + 3*blockBytes
-	session := &damagedSession{contents: bytes.Repeat([]byte{7}, sizeBytes), lostOffsets: []int64{0, 77 * blockBytes, sizeBytes - blockBytes}}
+	session := &damagedSession{contents: bytes.Repeat([]byte{7}, sizeBytes), lostOffsets: []int64{0, 77 * blockBytes, 78 * blockBytes, sizeBytes - blockBytes}}
 	file, err := os.Create(filepath.Join(t.TempDir(), "image"))
 	require.NoError(t, err)
 	defer file.Close()
 	var progress Progress
 	require.NoError(t, (&Disk{ctx: t.Context(), session: session, sizeBytes: sizeBytes}).Export(file, &progress))
-	require.Equal(t, session.lostOffsets, progress.ListLostOffsets())
+	require.Equal(t, []ByteRange{{0, blockBytes}, {77 * blockBytes, 2 * blockBytes}, {sizeBytes - blockBytes, blockBytes}}, progress.ListLostRanges())
 	for _, offset := range session.lostOffsets {
 		clear(session.contents[offset:][:blockBytes])
 	}

@@ -2,6 +2,7 @@ package image
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -33,6 +34,8 @@ type Snapshot struct {
 	inFlight *semaphore.Weighted
 	// cuts has the cut of each segment, after a copy.
 	cuts []vdisk.Version
+	// listsLostBlocks makes a copy pass zeros for the blocks without an intact copy, and list them in its Progress, instead of failing.
+	listsLostBlocks bool
 
 	mutex      sync.Mutex
 	nextBlocks []uint64
@@ -155,6 +158,10 @@ func (s *Snapshot) copyRange(ctx context.Context, offset, length int64, write ra
 	s.reader.SubmitRead(request)
 	if _, err := receiveValue(ctx, done); err != nil {
 		return err
+	} else if s.listsLostBlocks && errors.Is(request.Err, client.ErrDataLoss) {
+		return progress.bisectLoss(ByteRange{offset, length}, request.Err,
+			func(part ByteRange) error { return s.copyRange(ctx, part.Offset, part.Length, write, progress) },
+			func() error { return write(offset, length, nil) })
 	} else if request.Err != nil {
 		return fmt.Errorf("read the snapshot at offset %d: %w", offset, request.Err)
 	}

@@ -39,6 +39,9 @@ type liveness struct {
 	// unansweredCount is the number of messages sent minus those received, without pings.
 	unansweredCount atomic.Int64
 
+	// publishedSilentTicks is silentTicks for other goroutines.
+	publishedSilentTicks atomic.Int64
+
 	// These belong to the caller of recordTick.
 	silentTicks, ticksSinceSend int
 }
@@ -63,7 +66,13 @@ func (l *liveness) recordTick() (shouldPing bool, err error) {
 	} else if l.silentTicks++; l.silentTicks >= maxSilentTicks {
 		return false, fmt.Errorf("peer has sent nothing for %s", time.Duration(maxSilentTicks)*tickInterval)
 	}
+	l.publishedSilentTicks.Store(int64(l.silentTicks))
 	return shouldPing, nil
+}
+
+// GetSilence returns an upper bound of the time since an accepted connection last received anything.
+func (c *Conn) GetSilence() time.Duration {
+	return time.Duration(c.liveness.publishedSilentTicks.Load()+2) * tickInterval
 }
 
 func (c *Conn) requestPing() {

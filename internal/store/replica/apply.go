@@ -136,12 +136,16 @@ func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.M
 
 func (s *segment) storeCopy(write engine.Write, isSettled bool) error {
 	write.Purpose = max(write.Purpose, engine.PurposeRepair)
-	if s.lag.recordRepair(write.Version) {
+	if s.lag.recordRepair(write.Version, s.watermark) {
 		s.updateReport()
 	}
 	if isSettled {
 		testhook.MarkBranch("replica.copied-settled")
-		return s.recordMutation(s.node.engine.WriteSettled(s.key, write))
+		err := s.recordMutation(s.node.engine.WriteSettled(s.key, write))
+		if err == nil {
+			s.freeRetiredBlocks(&write)
+		}
+		return err
 	}
 	testhook.MarkBranch("replica.copied-unsettled")
 	return s.recordMutation(s.node.engine.Write(s.key, write))

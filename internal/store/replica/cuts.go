@@ -131,7 +131,7 @@ func (s *segment) dropCutsMissingFrom(source *wire.SegmentState) error {
 }
 
 // discardBlocksWithoutCuts empties a learner whose earlier data is past a cut of its source that it lacks, and starts its
-// copy again. That is safe because every quorum has two voters.
+// copy again. No read depends on that data, because every quorum has two voters.
 func (s *segment) discardBlocksWithoutCuts(source *wire.SegmentState) error {
 	if len(source.Cuts) == 0 || !s.isLearnerCopying() || testhook.IsMutated(testhook.KeepLearnerWithoutCut) {
 		return nil
@@ -144,13 +144,15 @@ func (s *segment) discardBlocksWithoutCuts(source *wire.SegmentState) error {
 	if err := s.dropCutsMissingFrom(source); err != nil {
 		return err
 	}
-	if err := s.recordMutation(s.node.engine.DeleteSegment(s.key)); err != nil {
+	if err := s.retireBlocks(); err != nil {
 		return err
 	}
 	s.watermark, s.corrupt, s.cuts.all = vdisk.Version{}, nil, nil
 	s.repairRound++
 	s.markChanged(true)
-	return s.saveConfig(&s.config, s.metadata)
+	next := s.metadata
+	next.wasComplete = false
+	return s.saveConfig(&s.config, next)
 }
 
 // layerPass takes a transfer through the layers of its source, one after the other from the top.

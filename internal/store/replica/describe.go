@@ -72,7 +72,7 @@ func (s *segment) appendDescription(reports []*nodepb.SegmentReport, requestID u
 	encoded.Description = &nodepb.SegmentDescription{
 		RequestId: requestID, HighestGrantNumber: s.state.GetHighestGrant(), Fence: uint64(s.state.Fence),
 		WatermarkEpoch: uint64(s.watermark.Epoch), WatermarkSequence: s.watermark.Sequence,
-		WasComplete: s.wasComplete, JoinedVersion: s.joinedVersion,
+		WasComplete: s.wasComplete, JoinedVersion: s.joinedVersion, LastVotingVersion: s.getLastVotingVersion(),
 	}
 	for _, grant := range s.state.Grants {
 		encoded.Description.Grants = append(encoded.Description.Grants, &nodepb.KnownGrant{Number: grant.Number, Holder: grant.Host, BootId: grant.BootID})
@@ -81,4 +81,15 @@ func (s *segment) appendDescription(reports []*nodepb.SegmentReport, requestID u
 		}
 	}
 	return append(reports, encoded)
+}
+
+// getLastVotingVersion returns SegmentDescription.LastVotingVersion.
+func (s *segment) getLastVotingVersion() uint32 {
+	switch {
+	case s.incarnation != s.node.witness.incarnation.Load():
+		return 0
+	case s.phase == phaseVoting:
+		return s.config.Version
+	}
+	return s.lastVotingVersion
 }

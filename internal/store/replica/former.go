@@ -165,7 +165,7 @@ func (h *handler) serveFormerSearch(request *wire.Message) {
 	blocks := make([]engine.Block, len(extents))
 	reply.Data = buffer.Get(len(extents) * vdisk.BlockBytes)
 	for index, extent := range extents {
-		for _, storedKey := range [...]engine.SegmentKey{key, getUndecidedKey(key)} {
+		for _, storedKey := range append([]engine.SegmentKey{key}, listSalvageKeys(key)...) {
 			blocks[index] = h.node.readExactVersion(storedKey, blockVersion{extent.FirstBlock, extent.Version}, wire.GetBlockBytes(reply.Data.Bytes, index))
 			if blocks[index].State == engine.BlockData {
 				break

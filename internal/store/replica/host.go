@@ -64,6 +64,7 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 	} else if status, err = s.admitEpoch(request, grant); status == wire.StatusOK {
 		s.lag.setConnection(h.isClosed, request, s.watermark)
 		s.hostAbsence = hostAbsence{} // The connection may close before the next sample.
+		s.recordOwnerActivity()
 		if request.Kind == wire.KindFence {
 			s.applyOutageReport(request)
 		}

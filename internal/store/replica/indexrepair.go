@@ -30,6 +30,7 @@ func (r *repairer) scheduleIndexRepairs() {
 		if s := r.node.findSegment(unreadable.Key); s != nil && !previous[unreadable] {
 			r.node.config.Logger.Warn("index pages are corrupt or unreadable; their blocks are copied from both peers", "segment", s.key, "first_block", getChunkStart(unreadable.Chunk))
 			s.mutex.Lock()
+			s.hasUnreadableChunks = true
 			s.lag.markBehind()
 			s.markChanged(true)
 			s.mutex.Unlock()

@@ -98,10 +98,18 @@ func (l *lagTracker) advanceTo(version vdisk.Version) {
 	l.runs = slices.Delete(l.runs, 0, joinedCount)
 }
 
+// recordMissedStart takes the first watermark of an epoch whose fence the replica has missed, so that it may also have
+// missed the end of the previous epoch. No sequence number shows that, so it counts as a gap until a transfer has finished.
+func (l *lagTracker) recordMissedStart(watermark vdisk.Version, now time.Duration) {
+	if !l.hasGap() {
+		l.gapWatermark, l.gapTime = watermark, now
+	}
+}
+
 // recordRepair records a write that a peer has supplied. It reports whether that is the
 // first sign of a lag, as when the replica has missed the end of an earlier epoch.
-func (l *lagTracker) recordRepair(version vdisk.Version) bool {
-	if l.isBehind || version.Epoch >= l.complete.Epoch {
+func (l *lagTracker) recordRepair(version, watermark vdisk.Version) bool {
+	if l.isBehind || version.Epoch >= max(l.complete.Epoch, watermark.Epoch) {
 		return false
 	}
 	l.isBehind = true

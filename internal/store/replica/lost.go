@@ -70,12 +70,16 @@ func (s *segment) recordCorruptSource(t *transfer, damaged blockVersion, isSettl
 		return nil
 	}
 	testhook.MarkBranch("replica.corrupt-source")
-	write, err := s.node.loadBlockWrite(getUndecidedKey(s.key), damaged)
-	if write.Data != nil {
-		return s.storeCopy(write, isSettled)
+	var readErr error
+	for _, key := range listSalvageKeys(s.key) {
+		write, err := s.node.loadBlockWrite(key, damaged)
+		if write.Data != nil {
+			return s.storeCopy(write, isSettled)
+		}
+		readErr = cmp.Or(readErr, err)
 	}
 	s.missing.addVersion(t.pair, damaged, isSettled)
-	return err
+	return readErr
 }
 
 // findMissingExtent returns a missing extent that the replica still lacks, and forgets the ones that it passes.

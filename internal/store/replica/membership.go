@@ -123,6 +123,9 @@ func (s *segment) installConfig(config *vdisk.SegmentConfig, token []byte) error
 	next := s.metadata
 	switch index := s.node.findSelf(config); {
 	case index < 0:
+		if next.phase == phaseVoting {
+			next.lastVotingVersion = s.config.Version
+		}
 		if next.phase != phaseDropped {
 			next.phase = phaseRemoved
 		}
@@ -167,12 +170,15 @@ func (s *segment) prepareJoin(config *vdisk.SegmentConfig, index int) (metadata,
 		err = s.recordMutation(s.node.engine.Void(s.key, s.watermark, vdisk.Version{Epoch: s.state.GetSeal().Epoch}))
 	}
 	next := s.metadata
-	next.incarnation, next.joinedVersion = self.Incarnation, self.JoinedVersion
+	next.incarnation, next.joinedVersion, next.lastVotingVersion = self.Incarnation, self.JoinedVersion, 0
 	next.hasDeletedGeneration = hasDeletedGeneration
 	if !testhook.IsMutated(testhook.DropGenerationFence) {
 		next.state.Fence = max(next.state.Fence, vdisk.NewEpoch(config.RecoveryGrant, 0))
 	}
 	hasNoOtherSeed := config.RecoveryGrant != 0 && config.SeedSlots&^(1<<index) == 0
+	if config.RecoveryGrant != 0 && err == nil {
+		err = s.prepareGeneration(config, index, hasNoOtherSeed)
+	}
 	switch {
 	case index == vdisk.LearnerIndex:
 		next.phase = phaseLearning
@@ -203,12 +209,16 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 		return err
 	}
 	s.resetUnreachableMembers(config)
+	s.renumberHostOutage(config)
+	if !s.config.IsJoint() {
+		s.ownerActivity.time = s.node.config.Now()
+	}
 	s.config, s.isCopyBlocked, s.missing, s.search.voters = *config, false, missingBlocks{}, nil
 	s.cuts.all = s.node.engine.ListCuts(s.key)
 	s.applyMembership()
-	s.hostOutage.slots = 0
 	s.repairRound++
 	s.releaseUndecided()
+	s.releaseRetiredBlocks()
 	if s.phase == phaseDropped {
 		s.watermark, s.corrupt, s.lag = vdisk.Version{}, nil, lagTracker{}
 	}
@@ -290,7 +300,9 @@ func (n *Node) DeleteDisk(disk vdisk.ID) error {
 			s.markChanged(false)
 			n.deleteObsoleteKey(s.key)
 			n.deleteObsoleteKey(getTombstoneKey(s.key))
-			n.deleteObsoleteKey(getUndecidedKey(s.key))
+			for _, key := range listSalvageKeys(s.key) {
+				n.deleteObsoleteKey(key)
+			}
 			s.mutex.Unlock()
 		}
 	}

@@ -11,9 +11,10 @@ import (
 
 // MetadataFormatVersion is the version of the metadata of nodes and segments.
 // Version 3 added learners and the acceptor, and moved lost blocks into the engine.
-// Version 4 added the tags of the peers' positions.
+// Version 4 added the tags of the peers' positions. Version 5 added lastVotingVersion.
 const (
-	MetadataFormatVersion    = 4
+	MetadataFormatVersion    = 5
+	lastVotingFormatVersion  = 5
 	peerTagFormatVersion     = 4
 	minMetadataFormatVersion = 2
 )
@@ -61,6 +62,8 @@ type metadata struct {
 	// under this key. Losing the commit of its deletion brings that data back.
 	hasDeletedGeneration bool
 	acceptor             acceptor
+	// lastVotingVersion is zero unless the replica went from phaseVoting to phaseRemoved. It is the version before that.
+	lastVotingVersion uint32
 }
 
 // blockVersion is one version of one block.
@@ -100,6 +103,9 @@ func (m *metadata) serializeFields(c *wire.Coder) (lostBlocks []blockVersion) {
 	wire.CodeBool(c, &m.wasComplete)
 	wire.CodeBool(c, &m.hasDeletedGeneration)
 	m.acceptor.serializeFields(c)
+	if version >= lastVotingFormatVersion {
+		wire.CodeUint32(c, &m.lastVotingVersion)
+	}
 	return nil
 }
 
@@ -163,6 +169,8 @@ func (n *Node) loadSegments() error {
 			n.deleteObsoleteKey(key)
 		} else if key.Index&undecidedIndexBit != 0 {
 			n.checkUndecidedKey(key)
+		} else if key.Index&engine.RetiredIndexBit != 0 {
+			n.loadRetiredKey(key)
 		} else if err := n.loadSegment(key); err != nil {
 			return fmt.Errorf("load the metadata of segment %s: %w", key, err)
 		}

@@ -16,6 +16,8 @@ const (
 	hostAbsenceExpiry = time.Minute
 	// hostOutageExpiry is how long a hostOutage lasts unless the owner repeats it.
 	hostOutageExpiry = 2*wire.OutageReportInterval + time.Second
+	// ownerIdleTimeout exceeds the two periods of client.FenceRefreshInterval within which an idle owner sends a request.
+	ownerIdleTimeout = 12 * time.Second
 )
 
 // linkOutage tracks for how long the link to a peer has been down.
@@ -113,6 +115,32 @@ func (s *segment) updateHostAbsence(now time.Duration) {
 	a.watermark = s.watermark
 }
 
+// ownerActivity tells the controller whether a disk's owner runs, and whether it has reached the learner.
+type ownerActivity struct {
+	// configVersion and time are those of the latest request under a joint configuration. Before the first, time is the start of the move.
+	configVersion uint32
+	time          time.Duration
+}
+
+func (s *segment) recordOwnerActivity() {
+	if !s.config.IsJoint() {
+		return
+	}
+	isFirst := s.ownerActivity.configVersion != s.config.Version
+	if s.ownerActivity = (ownerActivity{s.config.Version, s.node.config.Now()}); isFirst || s.report.IsVoting && s.report.ActiveGrant != s.getActiveGrant() {
+		s.updateReport()
+		s.markChanged(false)
+	}
+}
+
+// getActiveGrant returns Report.ActiveGrant.
+func (s *segment) getActiveGrant() uint32 {
+	if l := &s.lag; s.config.IsJoint() && l.isConnectionClosed != nil && !l.isConnectionClosed.Load() && s.node.config.Now() < s.ownerActivity.time+ownerIdleTimeout {
+		return l.connectionEpoch.GrantNumber()
+	}
+	return 0
+}
+
 // hostOutage is the owner's latest report of the members to which it has no link.
 type hostOutage struct {
 	slots      uint32
@@ -120,6 +148,19 @@ type hostOutage struct {
 	expiryTime time.Duration
 	// isListed is true while the segment is in the node's hostOutageList.
 	isListed bool
+}
+
+// renumberHostOutage prepares for the next configuration, in which a member may have another index.
+func (s *segment) renumberHostOutage(next *vdisk.SegmentConfig) {
+	var slots uint32
+	for previousIndex, previous := range s.config.ListMembers() {
+		for index, member := range next.ListMembers() {
+			if s.hostOutage.slots&(1<<previousIndex) != 0 && member.Node == previous.Node && member.Address == previous.Address {
+				slots |= 1 << index
+			}
+		}
+	}
+	s.hostOutage.slots = slots
 }
 
 // applyOutageReport takes the mask of a KindFence. An empty mask does not clear the report of

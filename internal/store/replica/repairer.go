@@ -177,9 +177,10 @@ func (s *segment) updateHealth(now time.Duration) bool {
 	if len(s.pairs) > 0 && s.pairs[0].isCurrent() {
 		s.unreachableMembers = s.findUnreachableMembers()
 	}
+	s.hasUnreadableChunks = s.hasUnreadableChunks && len(s.listUnreadableChunks()) > 0
 	s.updateHostAbsence(now)
 	s.updateReport()
-	return s.lag.hasGap() && !s.lag.isBehind || s.isChanged || s.hostAbsence.isDetected()
+	return s.lag.hasGap() && !s.lag.isBehind || s.isChanged || s.hostAbsence.isDetected() || s.getActiveGrant() != 0
 }
 
 func (r *repairer) ensurePeer(member vdisk.Member) *peer {

@@ -23,6 +23,9 @@ type Report struct {
 	UnreachableMembers           uint32
 	IsUnreachableFromHost        bool
 	MembersWithoutHost           uint32
+	HasUnreadableChunks          bool
+	ActiveGrant                  uint32
+	IsAwaitingOwner              bool
 	acceptor                     acceptor
 }
 
@@ -33,6 +36,7 @@ func (r *Report) encode() *nodepb.SegmentReport {
 		DamagedBlockCount: r.DamagedBlockCount, HasSearchedVoters: r.HasSearchedVoters, SearchedFormerSetId: r.SearchedFormerSetID,
 		AwaitedVoters: r.AwaitedVoters, UnreachableMembers: r.UnreachableMembers, IsUnreachableFromHost: r.IsUnreachableFromHost,
 		IsUnverified: r.IsUnverified, IsOutOfSpace: r.IsOutOfSpace, MembersWithoutHost: r.MembersWithoutHost,
+		HasUnreadableChunks: r.HasUnreadableChunks, ActiveGrantNumber: r.ActiveGrant, IsAwaitingOwner: r.IsAwaitingOwner,
 		PromisedBallot: r.acceptor.promisedBallot, AcceptedBallot: r.acceptor.acceptedBallot, AcceptedSuccessor: []byte(r.acceptor.acceptedSuccessor),
 	}
 }
@@ -84,7 +88,10 @@ func (s *segment) buildReport() Report {
 	if report.IsVoting {
 		report.UnreachableMembers = s.unreachableMembers & (1<<len(s.config.ListMembers()) - 1)
 		report.IsUnreachableFromHost, report.MembersWithoutHost = s.hostAbsence.isDetected(), s.hostOutage.slots
+		report.ActiveGrant = s.getActiveGrant()
 	}
+	report.HasUnreadableChunks = s.hasUnreadableChunks
+	report.IsAwaitingOwner = s.phase == phaseLearning && s.ownerActivity.configVersion < s.joinedVersion
 	report.IsUnverified = s.isMember() && !s.isVerified()
 	report.IsOutOfSpace = report.IsUnverified && s.lacksVerificationSpace()
 	if s.isOwnerAwaited {

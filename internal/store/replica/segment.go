@@ -40,6 +40,8 @@ type segment struct {
 	// isCopyBlocked is true while a copy lacks sources or space.
 	isCopyBlocked bool
 	missing       missingBlocks
+	// hasRetiredBlocks is true while the engine has the segment's retired key.
+	hasRetiredBlocks bool
 	// position is that of the latest mutation, and statePosition that of the metadata.
 	position, statePosition engine.Position
 	// corrupt has every stored version that is lost or has failed verification.
@@ -49,6 +51,9 @@ type segment struct {
 	unreachableMembers uint32
 	hostAbsence        hostAbsence
 	hostOutage         hostOutage
+	ownerActivity      ownerActivity
+	// hasUnreadableChunks follows the engine within a tick of the repairer.
+	hasUnreadableChunks bool
 
 	// isChanged is true while the segment is in Node.changedSegments.
 	isChanged, isUrgent bool
@@ -118,6 +123,11 @@ func (s *segment) mergeState(other *wire.SegmentState) error {
 		if err := s.applySeals(other.Seals); err != nil {
 			return err
 		}
+	}
+	// An owner's first fence has no watermark.
+	if other.Watermark.Epoch > s.state.Fence && s.phase == phaseVoting {
+		s.lag.recordMissedStart(other.Watermark, s.node.config.Now())
+		s.markChanged(true)
 	}
 	next := s.metadata
 	state := &next.state

@@ -87,7 +87,7 @@ func (s *segment) listChanges(request *wire.Message, cut vdisk.Version) (body *w
 			return nil, 0, err
 		}
 		for _, extent := range extents {
-			if extent.IsZero {
+			if extent.IsZero && extent.Version != vdisk.LostVersion {
 				body.Extents = append(body.Extents, describeExtent(extent))
 			} else {
 				body.Ranges = append(body.Ranges, wire.Range{FirstBlock: extent.FirstBlock, BlockCount: uint64(extent.BlockCount)})

@@ -71,7 +71,9 @@ func (d *daemon) runMaintenance(ctx context.Context) {
 			hasProgressed = true
 		case <-d.maintenanceSignal:
 			startTime := clock.Now()
+			d.health.maintenance.start()
 			hasProgressed, err = d.engine.Maintain()
+			d.health.maintenance.stop()
 			stepDuration = clock.Now() - startTime
 		}
 		d.writes.notifyCapacity()

@@ -81,6 +81,10 @@ func (d *daemon) serveConnection(ctx context.Context, socket transport.Conn) {
 	}
 	c := &connection{daemon: d, link: link.Accept(socket)}
 	c.replica = d.replicas.Accept(role, peer.Name, c.link.Wake)
+	if peer.Role == pki.RoleHost {
+		d.hostLinks.addLink(c.link, peer.Name)
+		defer d.hostLinks.removeLink(c.link)
+	}
 	defer d.reads.notifyCapacity()
 	defer c.replica.Close()
 	defer context.AfterFunc(ctx, c.link.Close)()

@@ -19,6 +19,8 @@ const (
 	// hangTimeout is the age from which an operation is an error of the disk.
 	hangTimeout   = 5 * time.Second
 	probeInterval = time.Second
+	// maintenanceHangTimeout applies to a step of maintenance, which may fill a whole file with zeros.
+	maintenanceHangTimeout = time.Minute
 	// maxProbeFailureCount failures among eight probes, of different files, are no bad sector.
 	maxProbeFailureCount = 3
 	// refusalRetention outlasts the intervals at which hosts repeat a refused write,
@@ -51,7 +53,7 @@ type healthStatus struct {
 
 // health is updated by goroutines that never wait for the disk themselves.
 type health struct {
-	commit, probe operationTimer
+	commit, probe, maintenance operationTimer
 
 	mutex      sync.Mutex
 	status     healthStatus
@@ -79,6 +81,8 @@ func (h *health) recordSample(elapsed, commitAge, readAge time.Duration) (diskEr
 		diskError = fmt.Sprintf("a write or fdatasync has been running for more than %s", hangTimeout)
 	case readAge > hangTimeout:
 		diskError = fmt.Sprintf("a read has been running for more than %s", hangTimeout)
+	case h.maintenance.getAge(clock.Now()) > maintenanceHangTimeout:
+		diskError = fmt.Sprintf("a write or fdatasync of compaction has been running for more than %s", maintenanceHangTimeout)
 	case h.probeError != nil:
 		diskError = fmt.Sprintf("reads fail: %v", h.probeError)
 	}
@@ -92,8 +96,8 @@ func (d *daemon) monitorLatency(ctx context.Context) {
 	awaitedReadCount, awaitedReadTime := uint64(0), previousTime
 	runPeriodically(ctx, stallThreshold, func() {
 		now := clock.Now()
-		if submittedCount, completedCount := d.readQueue.GetCounts(); completedCount >= awaitedReadCount {
-			awaitedReadCount, awaitedReadTime = submittedCount, now
+		if d.readQueue.HasFinished(awaitedReadCount) {
+			awaitedReadCount, awaitedReadTime = d.readQueue.GetSubmittedCount(), now
 		}
 		diskError, hasChanged := d.health.recordSample(now-previousTime, d.health.commit.getAge(now), max(now-awaitedReadTime, d.health.probe.getAge(now)))
 		previousTime = now
@@ -167,6 +171,7 @@ func (d *daemon) fillHeartbeat(heartbeat *nodepb.StoreHeartbeat) {
 	heartbeat.CapacityBytes = max(statistics.CapacityBytes, statistics.UsedBytes)
 	heartbeat.UsedBytes, heartbeat.LiveBytes = statistics.UsedBytes, &statistics.UsedBytes
 	heartbeat.IsFull, heartbeat.StalledNs, heartbeat.DiskError = status.isFull, uint64(status.stalledTime), status.diskError
+	heartbeat.HostSilenceNs = uint64(d.hostLinks.getLongestSilence())
 }
 
 func runPeriodically(ctx context.Context, interval time.Duration, step func()) {

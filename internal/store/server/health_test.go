@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/platform/clock"
 )
 
 func TestHealthSeparatesStallsFromDiskErrors(t *testing.T) {
@@ -27,4 +29,14 @@ func TestHealthSeparatesStallsFromDiskErrors(t *testing.T) {
 		h.recordSample(period, 0, 0)
 		require.Empty(t, h.getStatus().diskError, name)
 	}
+}
+
+func TestHungStepOfMaintenanceIsADiskError(t *testing.T) {
+	var h health
+	h.maintenance.startTime.Store(int64(clock.Now() - 2*maintenanceHangTimeout))
+	h.recordSample(stallThreshold, 0, 0)
+	require.Contains(t, h.getStatus().diskError, "compaction")
+	h.maintenance.stop()
+	h.recordSample(stallThreshold, 0, 0)
+	require.Empty(t, h.getStatus().diskError)
 }

@@ -35,6 +35,7 @@ type daemon struct {
 	readQueue  *engine.ReadQueue
 	mountPoint string
 	health     health
+	hostLinks  hostLinks
 
 	commitSignal, maintenanceSignal, incarnationSignal signal
 

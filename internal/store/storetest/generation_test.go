@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/store/client"
 	"drainless/internal/store/storetest"
 )
 
@@ -54,11 +55,49 @@ func TestGenerationMergesItsSeedsEvenIfTheyAreSuspected(t *testing.T) {
 	f.requireEveryPairReads(f.coldStart("b"), 0, 1, 2)
 }
 
-func TestGenerationWithoutASeedIsEmpty(t *testing.T) {
+// requireLostRange reads a block without each of the first three nodes in turn.
+func (f *fixture) requireLostRange(o *owner, block uint64) {
+	for _, nodeIndex := range allNodes {
+		f.hold(f.selectRequests(o.host.Name, []int{nodeIndex}))
+		read := f.submit(o, newRead(block, 1))
+		f.waitUntil(func() bool { return f.finished[read] })
+		require.ErrorIs(f.t, read.Err, client.ErrLostRange)
+		f.releaseAll()
+	}
+}
+
+func TestGenerationWithoutASeedFailsReadsUntilTheirBlocksAreOverwritten(t *testing.T) {
 	f := newFixture(t)
 	f.write(f.coldStart("a"), 0, 1)
 	f.recoverSegment(0, 0, 1, 2)
-	f.requireEveryPairReads(f.coldStart("b"), 0, 0)
+	o := f.coldStart("b")
+	f.requireLostRange(o, 0)
+	f.write(o, 0, 2)
+	for _, nodeIndex := range allNodes {
+		f.wipeNode(nodeIndex)
+		f.waitForRebuild()
+	}
+	f.requireEveryPairReads(o, 0, 2)
+	f.requireLostRange(o, 1)
+}
+
+func TestGenerationFailsReadsOfTheBlocksThatItsIncompleteSeedLacks(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.hold(isPull)
+	f.startMove(2)
+	f.waitUntil(func() bool { return f.getReport(0).ConfigVersion == 2 && f.getReport(3).ConfigVersion == 2 })
+	f.write(o, 1, 2)
+	f.RunFor(quietPeriod)
+	o.host.Crash()
+	f.recoverSegment(0b100, 0, 1, 3)
+	f.RunFor(quietPeriod)
+	f.resumeRepair()
+	f.waitForRebuild()
+	o = f.coldStart("b")
+	require.Equal(t, []value{2}, f.read(o, 1, 1))
+	f.requireLostRange(o, 0)
 }
 
 func checkOlderGenerationNeverSeeds(t testing.TB) {

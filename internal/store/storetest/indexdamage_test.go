@@ -99,3 +99,27 @@ func TestReadErrorsOfIndexPagesLoseNoBlock(t *testing.T) {
 		f.requireEveryPairReads(o, 0, 1)
 	}
 }
+
+func TestGenerationReplacesTheUnreadableChunksOfItsSeeds(t *testing.T) {
+	for damagedCount := 2; damagedCount <= 3; damagedCount++ {
+		f, o := newPagedFixture(t)
+		f.hold(isPull)
+		for nodeIndex := range damagedCount {
+			f.corruptIndex(nodeIndex, 0)
+		}
+		o.host.Crash()
+		f.waitUntil(func() bool { return f.getReport(0).HasUnreadableChunks && f.getReport(1).HasUnreadableChunks })
+		f.recoverSegment(0b111, 0, 1, 2)
+		f.resumeRepair()
+		f.waitForRebuild()
+		f.waitUntil(func() bool { return !f.getReport(0).HasUnreadableChunks && !f.getReport(1).HasUnreadableChunks })
+		o = f.coldStart("b")
+		if damagedCount == 3 {
+			f.requireLostRange(o, 0)
+		} else {
+			f.requireEveryPairReads(o, 0, 1)
+		}
+		f.requireEveryPairReads(o, 1, 0)
+		f.requireEveryPairReads(o, engine.ChunkBlocks, 1)
+	}
+}

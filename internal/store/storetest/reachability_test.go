@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
+	"drainless/internal/store/wire"
 )
 
 func TestVotersReportThePeersThatTheyCannotReach(t *testing.T) {
@@ -162,4 +164,58 @@ func TestVotersReportThePeerThatTheHostOfAStoppedDiskCannotReach(t *testing.T) {
 	f.RunFor(quietPeriod)
 	f.Network.Cut("a", "store-2")
 	f.waitUntil(f.hasHostOutage)
+}
+
+func TestReplicaThatHasMissedTheEndOfAnEpochIsBehindAfterAHandoff(t *testing.T) {
+	for _, isIsolated := range []bool{true, false} {
+		const blockCount = 4 * engine.ChunkBlocks
+		f := newCustomFixture(t, storetest.Config{}, blockCount, blockCount)
+		o := f.coldStart("a")
+		f.write(o, 0, 1)
+		f.RunFor(3 * replica.CompareDelay)
+		if f.Network.Cut("a", "store-2"); isIsolated {
+			f.Network.Isolate("store-2")
+		}
+		f.write(o, 0, 2)
+		f.write(o, blockCount-1, 2)
+		f.handOff(o, "b")
+		f.hold(func(packet *storetest.Packet) bool {
+			return packet.Message.Kind == wire.KindPullSettled && packet.Message.FirstBlock >= blockCount/2
+		})
+		f.RunFor(2 * time.Second)
+		f.Network.Heal()
+		f.waitUntil(func() bool { return f.getStored(2, 0) == 2 })
+		f.RunFor(100 * time.Millisecond)
+		require.Zero(t, f.getStored(2, blockCount-1))
+		require.True(t, f.getReport(2).IsBehind, "is isolated: %t", isIsolated)
+		f.releaseAll()
+		f.waitUntil(func() bool { return !f.getReport(2).IsBehind })
+		require.Equal(t, value(2), f.getStored(2, blockCount-1))
+	}
+}
+
+func TestHandoffWithoutAFaultMakesNoReplicaBehind(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.RunFor(3 * replica.CompareDelay)
+	f.hold(isRepair)
+	f.handOff(o, "b")
+	require.False(t, f.RunUntil(replica.CompareDelay, func() bool { return f.getReport(0).IsBehind || f.getReport(1).IsBehind || f.getReport(2).IsBehind }))
+}
+
+func TestMembersReportWhetherARunningOwnerHasReachedTheLearner(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.RunFor(scriptTimeout)
+	f.Network.Cut("a", "store-3")
+	f.startMove(1)
+	f.waitUntil(func() bool { return f.getReport(0).ConfigVersion == 2 && f.getReport(3).ConfigVersion == 2 })
+	require.False(t, f.RunUntil(scriptTimeout, func() bool { return f.getReport(0).ActiveGrant == 0 || !f.getReport(3).IsAwaitingOwner }))
+	require.EqualValues(t, 1<<vdisk.LearnerIndex, f.getReport(0).MembersWithoutHost)
+	f.Network.Heal()
+	f.waitUntil(func() bool { return !f.getReport(3).IsAwaitingOwner })
+	o.host.Crash()
+	f.waitUntil(func() bool { return f.getReport(0).ActiveGrant == 0 })
 }

@@ -275,3 +275,28 @@ func TestSnapshotGrantOnlyReads(t *testing.T) {
 	}
 	f.requireRetained(0)
 }
+
+func TestLearnerThatStartsAgainForACutKeepsTheLastIntactCopy(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newFixture(t)
+		o := f.coldStart("a")
+		f.overwriteSnapshot(o)
+		f.write(o, 1, 3)
+		f.corruptStored(0, 3)
+		f.corruptStored(1, 3)
+		f.hold(func(packet *storetest.Packet) bool { return packet.Message.Kind == wire.KindPullSettled })
+		f.Nodes[2].Crash()
+		require.NoError(t, f.Nodes[2].FileSystem.Remove("superblock"))
+		f.Nodes[2].Start()
+		retiredKey := f.disk.GetKey(0).GetRetired()
+		f.waitUntil(func() bool { return f.Nodes[2].Engine.GetLiveBytes(retiredKey) > 0 })
+		if f.RunFor(quietPeriod); isRestarted {
+			f.restartNode(2)
+		}
+		f.resumeRepair()
+		f.waitForRebuild()
+		require.Equal(t, value(3), f.getStored(2, 1))
+		f.requireRetained(2)
+		require.NotContains(t, f.Nodes[2].Engine.ListSegments(), retiredKey)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/writes"
@@ -60,6 +61,7 @@ func (environment) IsDiskDeleted(uint64) bool              { return false }
 func (environment) IsStoreRebooting(string) bool           { return false }
 func (environment) CountHosts() int                        { return 0 }
 func (environment) GetDiskUser(uint64) (string, cells.Key) { return "", 0 }
+func (environment) NotifyTopic(apicall.Topic)              {}
 func (environment) IsStoreDown(string) bool                { return false }
 
 // Planner has the store nodes of one cell, and the disks that it has placed on them.

@@ -70,12 +70,16 @@ func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 			membersWithoutHost |= 1 << index
 		}
 	}
-	return &nodepb.SegmentReport{
+	report := &nodepb.SegmentReport{
 		DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: config.Version, LiveBytes: s.ReplicaBytes,
 		IsVoting: r.hasData && slices.ContainsFunc(config.Members[:], s.isMember), IsCopied: r.hasData && s.isMember(config.Learner),
 		PromisedBallot: r.promisedBallot, AcceptedBallot: r.acceptedBallot, AcceptedSuccessor: r.acceptedSuccessor,
 		DamagedBlockCount: s.DamagedBlockCount, UnreachableMembers: unreachableMembers, MembersWithoutHost: membersWithoutHost,
 	}
+	if s.EditReport != nil {
+		s.EditReport(report)
+	}
+	return report
 }
 
 func (s *Store) searchFormerReplicas(sets []*nodepb.FormerReplicaSet) (reports []*nodepb.SegmentReport) {

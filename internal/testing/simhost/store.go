@@ -44,6 +44,8 @@ type Store struct {
 	UnreachableStores []string
 	// StoreWithoutHost is one to which its voters report that their owners have no link.
 	StoreWithoutHost string
+	// EditReport, if it is not nil, changes each report of a replica.
+	EditReport func(*nodepb.SegmentReport)
 	// Refusal is the reason of the last RefuseStore.
 	Refusal string
 	// Task is the last one that it has got. It makes no progress without ReportTask.

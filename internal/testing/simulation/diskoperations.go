@@ -85,7 +85,7 @@ func (d *diskOperator) scheduleOperation() {
 		}
 		d.addDemand(2)
 		switch draw := d.Random.IntN(20); {
-		case draw == 0:
+		case draw == 0 || draw < 10 && d.hasLearner():
 			d.growDisk()
 		case draw == 1:
 			d.limitDisk()
@@ -142,9 +142,13 @@ func (d *diskOperator) updateDisk(request *apiv1.UpdateDiskRequest, finish func(
 	}, finish)
 }
 
+func (d *diskOperator) hasLearner() bool {
+	return slices.ContainsFunc(d.members.segments, func(seg *segmentHistory) bool { return seg.latest.IsJoint() })
+}
+
 func (d *diskOperator) growDisk() {
 	d.sizeBytes += vdisk.BlockBytes
-	hasLearner := slices.ContainsFunc(d.members.segments, func(seg *segmentHistory) bool { return seg.latest.IsJoint() })
+	hasLearner := d.hasLearner()
 	d.updateDisk(&apiv1.UpdateDiskRequest{SizeBytes: new(d.sizeBytes)}, func(err error) {
 		// A guest that was wrongly confirmed down is told nothing.
 		if err != nil || d.faults.hasWrongConfirmation {

@@ -88,7 +88,7 @@ var detections = map[testhook.Mutation]detection{
 	testhook.CopyFromOneSource:        {Membership, []string{"disturbed-copy"}, useFiveStores},
 	testhook.DropUnsettledCopy:        {Membership, []string{"disturbed-copy"}, useFiveStores},
 	testhook.CopySettledFirst:         {Membership, []string{"disturbed-copy"}, useFiveStores},
-	testhook.DropFenceCopy:            {Membership, []string{"disturbed-copy"}, useFiveStores},
+	testhook.DropFenceCopy:            {Membership, []string{"store-removal", "isolation"}, useFiveStores},
 	testhook.KeepEarlierCopy:          {Membership, []string{"disturbed-copy", "store-dead"}, useFiveStores},
 	testhook.PromoteWithoutReport:     {Membership, []string{"disturbed-copy"}, useFiveStores},
 	testhook.AcceptStaleDrop:          {Membership, []string{"disturbed-copy", "stale-store-command"}, useFiveStores},

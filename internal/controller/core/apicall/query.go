@@ -6,7 +6,7 @@ import "drainless/internal/controller/core/archive"
 // Topic names the object that a waiting call depends on. One field is set.
 type Topic struct {
 	VMID, WaveID uint64
-	Host         string
+	Host, Store  string
 	IsWarmup     bool
 	DiskID       uint64
 	SnapshotID   uint64

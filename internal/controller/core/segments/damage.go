@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -33,6 +34,26 @@ func (d *damageState) needsVoters() bool { return d.damagedBlockCount > 0 && !d.
 
 func (g *group) hasDamage() bool {
 	return slices.ContainsFunc(g.getMembers(), func(r replica) bool { return r.damagedBlockCount > 0 })
+}
+
+// mayHaveBlockedChunk reports whether a voter has an unreadable chunk, and lacks two peers that are sure to have it readable.
+func (g *group) mayHaveBlockedChunk() bool {
+	return g.countVoters(func(r *replica) bool { return r.hasData() && r.hasUnreadableChunks }) > 0 &&
+		g.countVoters(func(r *replica) bool { return r.hasData() && !r.hasUnreadableChunks }) < vdisk.Quorum
+}
+
+// describeChunkWait returns "" unless mayHaveBlockedChunk.
+func (g *group) describeChunkWait() string {
+	if !g.mayHaveBlockedChunk() {
+		return ""
+	}
+	var names []string
+	for _, r := range g.getVoters() {
+		if r.hasUnreadableChunks {
+			names = append(names, r.store.Name)
+		}
+	}
+	return fmt.Sprintf("index pages are unreadable on %s, and their repair needs both other voters; if that cannot end, run `disk recover %s`", strings.Join(names, " and "), g.disk.Name)
 }
 
 func isSameDirectory(a, b *record.Member) bool {

@@ -71,7 +71,9 @@ type replicaState struct {
 	hasVote, isCopied, isBehind, hasAcceptance       bool
 	reportedVersion, sentVersion, awaitedGrantNumber uint32
 	unreachableMembers, membersWithoutHost           uint32
-	isUnreachableFromHost                            bool
+	activeGrantNumber                                uint32
+	isUnreachableFromHost, isAwaitingOwner           bool
+	hasUnreadableChunks                              bool
 	damageState
 	verificationState
 }
@@ -210,7 +212,7 @@ func (g *group) describeProblem() string {
 			break
 		}
 	}
-	for _, problem := range [...]string{g.describeFormerWait(), g.describeVoterWait(), g.describeOwnerWait(), g.describeAcceptorWait()} {
+	for _, problem := range [...]string{g.describeFormerWait(), g.describeVoterWait(), g.describeOwnerWait(), g.describeAcceptorWait(), g.describeChunkWait()} {
 		if problem != "" {
 			problems = append(problems, problem)
 		}
@@ -319,7 +321,8 @@ func (state replicaState) applyReport(report *nodepb.SegmentReport, joinedVersio
 	state.isCopied, state.isBehind = report.IsCopied, report.IsBehind
 	state.hasAcceptance, state.isUnverified, state.isOutOfSpace = report.AcceptedBallot != 0, report.IsUnverified, report.IsOutOfSpace
 	state.unreachableMembers, state.isUnreachableFromHost = report.UnreachableMembers, report.IsUnreachableFromHost
-	state.membersWithoutHost = report.MembersWithoutHost
+	state.membersWithoutHost, state.hasUnreadableChunks = report.MembersWithoutHost, report.HasUnreadableChunks
+	state.activeGrantNumber, state.isAwaitingOwner = report.ActiveGrantNumber, report.IsAwaitingOwner
 	state.applyDamageReport(report)
 	return state
 }
@@ -483,7 +486,10 @@ func (g *group) describeOwnerWait() string {
 // releaseOwner tells a restarted replica, once that is true, that no owner will come to check it for a rollback.
 func (m *Manager) releaseOwner(r *replica) {
 	m.config.EndOverdueGrant(r.group.disk.Id)
-	if !m.config.HasGrantEnded(r.group.disk.Id, r.awaitedGrantNumber) {
+	// A replica without a fence awaits grant 1, which complete records may show never to have existed.
+	d := r.group.disk
+	wasNeverUsed := r.awaitedGrantNumber == 1 && d.HasAllGrants && !d.IsRestored && m.config.IsDiskUnusedSince(d.Id, 0)
+	if !wasNeverUsed && !m.config.HasGrantEnded(d.Id, r.awaitedGrantNumber) {
 		m.retryGroupLater(r.group)
 		return
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/tidwall/btree"
 	"golang.org/x/time/rate"
 
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
@@ -59,6 +60,8 @@ type Environment interface {
 	IsStoreDown(name string) bool
 	// NotifyStore follows each admission of s, in the write that saves it, and each disconnection.
 	NotifyStore(s *Store)
+	// NotifyTopic makes the API calls that wait for topic poll again.
+	NotifyTopic(topic apicall.Topic)
 	// RecordRefusal logs why a process under a store's name is refused, and shows it in the cluster's status.
 	RecordRefusal(name, cause string)
 }

@@ -77,7 +77,7 @@ func (m *Manager) chooseEndOfMove(g *group) *record.Segment {
 		return nil
 	}
 	// A rebuild in place has no better member to keep.
-	if learner.findDisconnectedVoter() != nil && learner.store != g.replicas[g.LearnerSlot].store {
+	if learner.store != g.replicas[g.LearnerSlot].store && (learner.findDisconnectedVoter() != nil || m.wouldLoseHost(g)) {
 		return nil
 	}
 	if g.IsAdoptedMove {
@@ -92,6 +92,12 @@ func (m *Manager) chooseEndOfMove(g *group) *record.Segment {
 	return next
 }
 
+// wouldLoseHost reports whether a promotion would replace a voter that serves the disk's host by a learner that is not known to.
+func (m *Manager) wouldLoseHost(g *group) bool {
+	learner, leaving := &g.replicas[learnerIndex], &g.replicas[g.LearnerSlot]
+	return (learner.lacksHost() || m.awaitsHost(learner)) && leaving.canWrite() && !leaving.lacksHost()
+}
+
 // isMoveObsolete reports whether the learner can no longer serve the purpose of its move.
 func (m *Manager) isMoveObsolete(g *group) bool {
 	learner, leaving := &g.replicas[learnerIndex], &g.replicas[g.LearnerSlot]
@@ -104,7 +110,10 @@ func (m *Manager) isMoveObsolete(g *group) bool {
 		// A rebuild in place would only start again, unless the slot can move elsewhere.
 		return (s.IsRemoved || s.isFailing || lacksSpace) && !learner.isCopied && m.chooseTarget(g, int(g.LearnerSlot)) != nil
 	}
-	return s.IsRemoved || s.isFailing || lacksSpace && !learner.isCopied
+	// The target was chosen before it, or a peer, was permitted to stop.
+	first, second := g.getPeers(int(g.LearnerSlot))
+	risksQuorum := m.mayStop(s) && (m.mayStop(first.store) || m.mayStop(second.store)) && leaving.canWrite() && !m.mayStop(leaving.store)
+	return s.IsRemoved || s.isFailing || risksQuorum || lacksSpace && !learner.isCopied
 }
 
 // timeLearnerFailure tracks how long the learner of a move to another store has failed, and reports a timeout.
@@ -115,7 +124,9 @@ func (m *Manager) timeLearnerFailure(g *group) bool {
 		return false
 	}
 	m.updateMove(g)
-	if learner.isCurrent() && s.heartbeat.GetDiskError() == "" && !learner.isBehind && learner.findDisconnectedVoter() == nil {
+	hasFailed := !learner.isCurrent() || s.heartbeat.GetDiskError() != "" || learner.isBehind || learner.findDisconnectedVoter() != nil ||
+		learner.lacksHost() && m.wouldLoseHost(g)
+	if !hasFailed && !m.wouldLoseHost(g) {
 		g.move.failureTime = time.Time{}
 		return false
 	}
@@ -124,7 +135,7 @@ func (m *Manager) timeLearnerFailure(g *group) bool {
 	}
 	m.retryGroupLater(g)
 	timeout := learnerTimeout
-	if first, second := g.getPeers(int(g.LearnerSlot)); !first.canWrite() || !second.canWrite() {
+	if first, second := g.getPeers(int(g.LearnerSlot)); hasFailed && (!first.canWrite() || !second.canWrite()) {
 		// Requests wait for this learner.
 		timeout = time.Second
 	}

@@ -173,19 +173,15 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 	if cause := m.findOrphanOutageCause(s, isRunning); cause != "" {
 		return cause
 	}
-	remains := func(r *replica) bool { return isRunning(r.store) && r.isHealthy() }
 	for _, own := range s.replicas {
-		g := own.group
-		if g.countSlots(remains) >= vdisk.Quorum {
-			continue
+		if cause := m.findQuorumLoss(own.group, s, isRunning); cause != "" {
+			return cause
 		}
-		for index := range g.getMembers() {
-			if r := &g.replicas[index]; r.store != s && !remains(r) {
-				outage := r.store.Name + " is in maintenance"
-				if m.isSilent(r.store) {
-					outage = r.store.Name + " has stopped sending heartbeats"
-				}
-				return fmt.Sprintf("disk %q needs store node %s, because %s", g.disk.Name, s.Name, cmp.Or(r.describeProblem(), outage))
+	}
+	if s.incomingCount > 0 {
+		for _, g := range m.listMatchingGroups(func(g *group) bool { return g.getProposedLearner() == s }) {
+			if cause := m.findQuorumLoss(g, s, isRunning); cause != "" {
+				return cause
 			}
 		}
 	}
@@ -203,6 +199,40 @@ func (m *Manager) FindOutageCause(s *Store, isDown func(other *Store) bool) stri
 		return fmt.Sprintf("disk %q needs store node %s until two running voters have the configuration that replaces it", slices.Min(diskNames), s.Name)
 	}
 	return ""
+}
+
+// findQuorumLoss returns why g would have no quorum of healthy members on the running stores, which exclude s, or "".
+// A proposed learner counts like a member, since its election may already be decided.
+func (m *Manager) findQuorumLoss(g *group, s *Store, isRunning func(*Store) bool) string {
+	remains := func(r *replica) bool { return isRunning(r.store) && r.isHealthy() && !m.awaitsHost(r) }
+	proposed := g.getProposedLearner()
+	if g.countSlots(func(r *replica) bool {
+		return remains(r) && (proposed == nil || uint32(r.index) != g.election.proposal.LearnerSlot || isRunning(proposed))
+	}) >= vdisk.Quorum {
+		return ""
+	}
+	describeOutage := func(other *Store) string {
+		switch {
+		case isRunning(other):
+			return other.Name + " is a new member that the disk's host has not reached yet"
+		case m.isSilent(other):
+			return other.Name + " has stopped sending heartbeats"
+		}
+		return other.Name + " is in maintenance"
+	}
+	var cause string
+	for index := range g.getMembers() {
+		if r := &g.replicas[index]; cause == "" && r.store != s && !remains(r) {
+			cause = cmp.Or(r.describeProblem(), describeOutage(r.store))
+		}
+	}
+	if cause == "" && proposed != nil {
+		cause = "a replica is about to move to " + proposed.Name + ", and " + describeOutage(proposed)
+	}
+	if cause == "" {
+		return ""
+	}
+	return fmt.Sprintf("disk %q needs store node %s, because %s", g.disk.Name, s.Name, cause)
 }
 
 // FindSharedQuorum describes a segment that has no quorum without the named stores, however healthy the others are, or returns "".

@@ -47,6 +47,8 @@ type move struct {
 	proposedLoad int64
 	// failureTime is when the learner stopped making progress, or zero.
 	failureTime time.Time
+	// isSuspended is set while the learner waits for an owner or a voter. It then takes none of the target's MaxRebuilds.
+	isSuspended bool
 }
 
 // sharesDomain treats a store that names no failure domain as its own.
@@ -196,7 +198,10 @@ func newStoppingMembersError(first, second *Store) error {
 // canReplace reports whether s may become the voter of slot, apart from its space and its failure domain.
 func (m *Manager) canReplace(g *group, slot int, s *Store) bool {
 	first, second := g.getPeers(slot)
-	return s != g.replicas[slot].store && !s.isFailing && !s.hasDeletedDisk(g.disk) && s.heartbeat != nil && !m.isOutagePlanned(s) &&
+	// A machine that is only reported safe may be the one spare for a voter that is gone.
+	leaving := g.replicas[slot].store
+	isAvailable := !m.isOutagePlanned(s) || (leaving.isDead || leaving.isFailing) && !m.isInMaintenance(s)
+	return s != leaving && !s.isFailing && !s.hasDeletedDisk(g.disk) && s.heartbeat != nil && isAvailable &&
 		(!m.mayStop(s) || !m.mayStop(first.store) && !m.mayStop(second.store))
 }
 
@@ -228,7 +233,7 @@ func (m *Manager) chooseTarget(g *group, slot int) *Store {
 		// The segments of a copyset stay together, and wait for their turn. A target takes one copyset at a time.
 		busyCount := 0
 		s := m.findCopysetTarget(g, slot, func(s *Store) bool {
-			if hasSpace(s) && s.incomingCount >= maxIncomingCount {
+			if hasSpace(s) && s.countActiveMoves() >= maxIncomingCount {
 				busyCount++
 				return false
 			}
@@ -243,7 +248,7 @@ func (m *Manager) chooseTarget(g *group, slot int) *Store {
 		// The segment waits for a slot in its own cell.
 		orders = orders[:1]
 	}
-	return m.findTarget(g, slot, orders, func(s *Store) bool { return s.incomingCount < maxIncomingCount && hasSpace(s) })
+	return m.findTarget(g, slot, orders, func(s *Store) bool { return s.countActiveMoves() < maxIncomingCount && hasSpace(s) })
 }
 
 // findMove returns the ends of the group's running or proposed move. The target is nil if there is none.
@@ -265,6 +270,24 @@ func (m *Manager) findMove(g *group) (source, target *Store) {
 	return nil, nil
 }
 
+// getProposedLearner returns the target of a move whose joint configuration is in its election, or nil.
+func (g *group) getProposedLearner() *Store {
+	if g.Learner != nil || g.election == nil || g.election.proposal.Learner == nil || g.move == nil {
+		return nil
+	}
+	return g.move.target
+}
+
+// isCopySuspended reports whether the learner can copy nothing until a host or a store node returns.
+func (g *group) isCopySuspended() bool {
+	isSource := func(r *replica) bool { return r.hasData() && !r.isUnverified && r.awaitedGrantNumber == 0 }
+	isAwaitingWitness := func(r *replica) bool { return r.hasData() && !isSource(r) }
+	return g.Learner != nil && (g.replicas[learnerIndex].awaitedVoters != 0 || g.countVoters(isSource) < vdisk.Quorum && g.countVoters(isAwaitingWitness) > 0)
+}
+
+// countActiveMoves returns the number of moves to s that count against Config.MaxRebuilds.
+func (s *Store) countActiveMoves() int { return s.incomingCount - s.suspendedCount }
+
 // updateMove keeps the stores' reservations equal to the group's move.
 func (m *Manager) updateMove(g *group) {
 	source, target := m.findMove(g)
@@ -274,11 +297,15 @@ func (m *Manager) updateMove(g *group) {
 	}
 	if g.move != nil && (g.move.target != target || g.move.proposedLoad != proposedLoad) {
 		m.addReservation(g.move, -1)
+		updateFlag(&g.move.isSuspended, false, &g.move.target.suspendedCount)
 		g.move = nil
 	}
 	if g.move == nil && target != nil {
 		g.move = &move{source: source, target: target, reservedBytes: g.getLiveBytes(), proposedLoad: proposedLoad}
 		m.addReservation(g.move, 1)
+	}
+	if g.move != nil {
+		updateFlag(&g.move.isSuspended, g.isCopySuspended(), &g.move.target.suspendedCount)
 	}
 	m.setCopyset(g, source, target)
 }

@@ -35,15 +35,24 @@ func (r *replica) findDisconnectedVoter() *replica {
 	return nil
 }
 
-// describeUnreachability returns "" for the learner, and for a voter that its host and its peers reach.
+// lacksHost reports whether the disk's host is known to have no link to the member.
+func (r *replica) lacksHost() bool {
+	return r.isUnreachableFromHost || r.group.countVoters(func(peer *replica) bool { return peer.isVoting() && peer.membersWithoutHost&(1<<r.index) != 0 }) > 0
+}
+
+// awaitsHost reports whether r is a learner that the running owner of the disk has yet to reach.
+func (m *Manager) awaitsHost(r *replica) bool {
+	return r.isAwaitingOwner && r.group.countVoters(func(voter *replica) bool {
+		return voter.isVoting() && voter.activeGrantNumber != 0 && !m.config.HasGrantEnded(r.group.disk.Id, voter.activeGrantNumber)
+	}) > 0
+}
+
+// describeUnreachability returns "" for a member that its host reaches and, unless it is the learner, its peers.
 func (r *replica) describeUnreachability() string {
-	if r.index == learnerIndex {
-		return ""
-	}
-	if peer := r.findDisconnectedVoter(); peer != nil {
+	if peer := r.findDisconnectedVoter(); peer != nil && r.index != learnerIndex {
 		return r.store.Name + " is unreachable from " + peer.store.Name
 	}
-	if r.isUnreachableFromHost || r.group.countVoters(func(peer *replica) bool { return peer.isVoting() && peer.membersWithoutHost&(1<<r.index) != 0 }) > 0 {
+	if r.lacksHost() {
 		return r.store.Name + " is unreachable from the disk's host"
 	}
 	return ""
@@ -53,7 +62,7 @@ func (r *replica) describeUnreachability() string {
 func (g *group) updateIsolation() {
 	for slot := range vdisk.ReplicaCount {
 		r := &g.replicas[slot]
-		updateFlag(&r.isCountedAsIsolated, r.isIsolated(), &r.store.isolatedCount)
+		updateFlag(&r.isCountedAsIsolated, r.isCurrent() && r.isIsolated(), &r.store.isolatedCount)
 	}
 }
 

@@ -1,11 +1,9 @@
 package segments
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"strings"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
@@ -43,7 +41,10 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 			continue
 		}
 		found := slices.DeleteFunc(slices.Clone(survey.replicas[id.index]), func(r surveyedReplica) bool { return r.isEmpty })
-		survivors := selectSurvivors(found, allowedNames)
+		survivors, rivals := selectSurvivors(found, allowedNames)
+		if len(rivals) > 0 {
+			return nil, newChoiceError(id, rivals)
+		}
 		// The survey has given the record the highest version that any store has.
 		recovered := groupRecovery{segmentID: id, survivorCount: len(survivors), generation: id.getNextGeneration()}
 		for _, r := range found {
@@ -86,7 +87,7 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 func listConfirmedProperties(survivors, found []surveyedReplica) (properties []string) {
 	for _, r := range found {
 		isSurvivor := slices.Contains(survivors, r)
-		properties = append(properties, fmt.Sprintln(r.store.Name, r.store.Position.GetIncarnation(), r.WatermarkEpoch, r.WasComplete, isSurvivor))
+		properties = append(properties, fmt.Sprintln(r.store.Name, r.store.Position.GetIncarnation(), r.WatermarkEpoch, r.WasComplete, r.hasUnreadableChunks, isSurvivor))
 	}
 	slices.Sort(properties)
 	return properties
@@ -113,59 +114,6 @@ func (m *Manager) completeRecoveredMembers(recovered *groupRecovery) error {
 		return newStoppingMembersError(stopping[0], stopping[1])
 	}
 	return nil
-}
-
-func (r surveyedReplica) getWatermark() vdisk.Version {
-	return vdisk.Version{Epoch: vdisk.Epoch(r.WatermarkEpoch), Sequence: r.WatermarkSequence}
-}
-
-// selectSurvivors returns up to three replicas of one generation, the most complete first.
-func selectSurvivors(found []surveyedReplica, allowedNames []string) []surveyedReplica {
-	survivors := slices.DeleteFunc(slices.Clone(found), func(r surveyedReplica) bool {
-		return len(allowedNames) > 0 && !slices.Contains(allowedNames, r.store.Name)
-	})
-	if len(survivors) == 0 {
-		return nil
-	}
-	getGeneration := func(r surveyedReplica) uint32 { return vdisk.GetGeneration(r.JoinedVersion) }
-	slices.SortFunc(survivors, func(a, b surveyedReplica) int {
-		switch {
-		case a.WasComplete && !b.WasComplete:
-			return -1
-		case b.WasComplete && !a.WasComplete:
-			return 1
-		}
-		return cmp.Or(cmp.Compare(getGeneration(b), getGeneration(a)), b.getWatermark().Compare(a.getWatermark()), cmp.Compare(a.store.Name, b.store.Name))
-	})
-	generation := getGeneration(survivors[0])
-	survivors = slices.DeleteFunc(survivors, func(r surveyedReplica) bool { return getGeneration(r) != generation })
-	return survivors[:min(len(survivors), vdisk.ReplicaCount)]
-}
-
-func describeLoss(survivors, found []surveyedReplica) string {
-	var usedNames, unusedNames []string
-	for _, r := range survivors {
-		usedNames = append(usedNames, r.store.Name)
-	}
-	for _, r := range found {
-		if !slices.Contains(usedNames, r.store.Name) {
-			unusedNames = append(unusedNames, r.store.Name)
-		}
-	}
-	var loss string
-	switch {
-	case len(survivors) == 0:
-		loss = "every write: the segment will read as zeros"
-	case !survivors[0].WasComplete:
-		loss = "any write: no survivor had finished its copy"
-	default:
-		loss = fmt.Sprintf("the writes that did not reach %s: any after version %s, and earlier ones that were missed in an outage and not yet caught up",
-			strings.Join(usedNames, " or "), survivors[0].getWatermark())
-	}
-	if slices.Sort(unusedNames); len(unusedNames) > 0 {
-		loss += "; the data on " + strings.Join(unusedNames, " and ") + " is discarded"
-	}
-	return loss
 }
 
 // ApplyRecovery carries out a plan that was just made. Its members reject every grant below grantNumber.

@@ -1,18 +1,12 @@
 package segments
 
 import (
-	"errors"
-	"time"
-
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
 )
-
-// maxMaintenanceDuration bounds how long a forgotten maintenance can delay a repair.
-const maxMaintenanceDuration = 7 * 24 * time.Hour
 
 // Service is the part of the operator API that concerns store nodes.
 type Service struct {
@@ -61,25 +55,6 @@ func (service Service) AbandonStore(request *apiv1.AbandonStoreRequest) (apicall
 // ConfirmStoreDown implements the operator API.
 func (service Service) ConfirmStoreDown(request *apiv1.ConfirmStoreDownRequest) (apicall.Query[*apiv1.Store], error) {
 	return service.changeStore(request.RequestId, request.Name, service.manager.ConfirmDown)
-}
-
-// SetStoreMaintenance implements the operator API.
-func (service Service) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (query apicall.Query[*apiv1.Store], err error) {
-	duration := time.Duration(request.DurationNs)
-	if duration < 0 || duration > maxMaintenanceDuration {
-		return query, apicall.NewInvalidError("the duration is %s, expected 0 to %s", duration, maxMaintenanceDuration)
-	}
-	return service.changeStore(request.RequestId, request.Name, func(s *Store) error {
-		// A node that has no stream to the leader may still serve hosts.
-		if duration > 0 && !request.Force {
-			isReleased := func(other *Store) bool { return service.manager.config.IsStoreDown(other.Name) }
-			if cause := service.manager.FindOutageCause(s, isReleased); cause != "" {
-				return errors.New(cause)
-			}
-		}
-		service.manager.SetMaintenance(s, duration)
-		return nil
-	})
 }
 
 // changeStore applies change, whose error means that the store is in the wrong state.

@@ -53,7 +53,8 @@ type Store struct {
 	// load is the sum of getLoad over its segments, and reservedBytes the data that moves and imports will add.
 	load, reservedBytes int64
 	// incomingCount and outgoingCount are the moves, proposed or running, to and from it.
-	incomingCount, outgoingCount int
+	// suspendedCount is the part of incomingCount that has move.isSuspended.
+	incomingCount, outgoingCount, suspendedCount int
 	// moveEndTime is when outgoingCount last changed.
 	moveEndTime time.Time
 	// evictionTime is when a voter last left it. unreportedFreedBytes is that voter's data, until its live bytes fall.
@@ -216,6 +217,7 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 		CapacityBytes: heartbeat.CapacityBytes, UsedBytes: heartbeat.UsedBytes, LiveBytes: heartbeat.LiveBytes,
 		StaleWriteCount: heartbeat.StaleWriteCount, RepairedBlockCount: heartbeat.RepairedBlockCount,
 		IsFull: heartbeat.IsFull, StalledNs: heartbeat.StalledNs, DiskError: heartbeat.DiskError, SlowPeers: heartbeat.SlowPeers,
+		HostSilenceNs: heartbeat.HostSilenceNs,
 	})
 	s.wasOverfull = s.wasOverfull || s.exceedsShare(0, evictionShare)
 	m.updateStoreOrder(s, 0)

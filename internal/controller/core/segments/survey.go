@@ -48,7 +48,8 @@ type surveyedReplica struct {
 	// isEmpty is set if the store has only learned the configuration, as after a wipe.
 	isEmpty bool
 	// isSettledVoter is set if it votes under config and has accepted no successor of that.
-	isSettledVoter bool
+	isSettledVoter      bool
+	hasUnreadableChunks bool
 }
 
 // StartSurvey asks the stores about a disk, and calls onDone once, possibly before it returns.
@@ -163,7 +164,8 @@ func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 	if config, err := m.verifyToken(report.Configuration, survey.diskID, report.Index); err == nil {
 		survey.replicas[report.Index] = append(survey.replicas[report.Index], surveyedReplica{
 			SegmentDescription: description, store: s, config: config, isEmpty: description.JoinedVersion == 0 && report.LiveBytes == 0,
-			isSettledVoter: report.IsVoting && report.AcceptedBallot == 0 && report.ConfigurationVersion == config.Version,
+			isSettledVoter:      report.IsVoting && report.AcceptedBallot == 0 && report.ConfigurationVersion == config.Version,
+			hasUnreadableChunks: report.HasUnreadableChunks,
 		})
 		survey.addGrants(description)
 	}

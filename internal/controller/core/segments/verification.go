@@ -149,8 +149,8 @@ func (m *Manager) reconcileVerification(g *group) {
 
 // hasUsableQuorum reports whether two voters serve hosts, or will without an absent one.
 func (g *group) hasUsableQuorum() bool {
-	return g.countVoters((*replica).hasData) == vdisk.ReplicaCount ||
-		g.countVoters(func(r *replica) bool { return r.hasData() && !r.isUnverified }) >= vdisk.Quorum
+	return !g.mayHaveBlockedChunk() && (g.countVoters((*replica).hasData) == vdisk.ReplicaCount ||
+		g.countVoters(func(r *replica) bool { return r.hasData() && !r.isUnverified }) >= vdisk.Quorum)
 }
 
 // describeVerification says what the unverified member r waits for.

@@ -1,0 +1,150 @@
+package segments_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/coretest"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/testing/simhost"
+)
+
+// editReports makes a store report all its replicas again, changed by edit.
+func editReports(c *coretest.Cluster, s *simhost.Store, edit func(*nodepb.SegmentReport)) {
+	s.EditReport = edit
+	c.DisconnectStore(s)
+	c.Sleep(time.Second)
+}
+
+func TestLearnerThatTheHostDoesNotReachReplacesOnlyAVoterThatIsGone(t *testing.T) {
+	for name, hideLearner := range map[string]func(*coretest.Cluster){
+		"reported by the host": func(c *coretest.Cluster) { c.Stores[1].StoreWithoutHost = "store-3" },
+		"not yet contacted": func(c *coretest.Cluster) {
+			c.Stores[1].EditReport = func(report *nodepb.SegmentReport) { report.ActiveGrantNumber = 1 }
+			c.Stores[3].EditReport = func(report *nodepb.SegmentReport) { report.IsAwaitingOwner = !report.IsVoting }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, 1, 1, 3)
+			c.CreateVM("vm", "host-0")
+			c.AddStores(1)
+			hideLearner(c)
+			c.StartMove()
+			c.Sleep(10 * time.Second)
+			coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-2"), codes.FailedPrecondition, "the disk's host")
+			c.Sleep(2 * time.Minute)
+			require.Equal(t, "store-0", c.GetSegment("vm-0").Members[0].Store)
+			require.Greater(t, c.GetSegment("vm-0").Version, uint32(3), "the move is abandoned and tried again")
+			c.Stores[0].Kill()
+			c.WaitUntil("the learner is promoted", func() bool { return c.GetSegment("vm-0").Members[0].Store == "store-3" })
+		})
+	}
+}
+
+func TestTwoVotersNeverEndUpInMaintenanceThroughAMove(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
+		for delay := time.Duration(0); delay < 12*coretest.NetworkLatency; delay += coretest.NetworkLatency / 2 {
+			c := coretest.NewCluster(t, 1, 1, 3)
+			c.CreateDisks(1)
+			c.AddStores(1)
+			coretest.MustCall(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-0"))
+			coretest.MustCall(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-1"})
+			c.Sleep(delay)
+			request := coretest.NewMaintenanceRequest("store-3")
+			if request.Force = isForced; !isForced {
+				coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, request, codes.FailedPrecondition, "needs store node store-3")
+				continue
+			}
+			coretest.MustCall(c, (*core.Core).SetStoreMaintenance, request)
+			c.Sleep(5 * time.Second)
+			require.Equal(t, []string{"store-0", "store-1", "store-2"}, c.GetDisk("disk-0").Stores, delay)
+		}
+	}
+}
+
+func TestMaintenanceWaitsUntilThePeersHaveHeardFromTheirHosts(t *testing.T) {
+	for _, isCut := range []bool{false, true} {
+		c := coretest.NewCluster(t, 1, 1, 3)
+		c.CreateVM("vm", "host-0")
+		c.Stores[0].Health.HostSilenceNs = uint64(time.Minute)
+		c.Sleep(2 * time.Second)
+		c.World.Schedule(7*time.Second, func() {
+			if isCut {
+				c.Stores[2].SendHeartbeat(&nodepb.SegmentReport{DiskId: c.GetDisk("vm-0").Id, ConfigurationVersion: 1, IsVoting: true, MembersWithoutHost: 1})
+			} else {
+				c.Stores[0].Health.HostSilenceNs = uint64(time.Second)
+			}
+		})
+		request := coretest.NewMaintenanceRequest("store-1")
+		if isCut {
+			coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, request, codes.FailedPrecondition, "store-0 is unreachable from the disk's host")
+		} else {
+			require.NotZero(t, coretest.MustCall(c, (*core.Core).SetStoreMaintenance, request).MaintenanceEndUnixNs)
+		}
+	}
+}
+
+func TestSegmentWithAnUnreadableChunkAndOneIntactVoterCanBeRecovered(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	for damagedCount, s := range c.Stores[:2] {
+		editReports(c, s, func(report *nodepb.SegmentReport) { report.IsBehind, report.HasUnreadableChunks = true, true })
+		plan := coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"})
+		require.Len(t, plan.Segments, damagedCount)
+	}
+	require.Contains(t, c.GetDisk("disk-0").Problem, "disk recover disk-0")
+}
+
+func TestLostIncarnationAtAnOldAddressDoesNotMakeItsStoreUnreachable(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	for _, s := range c.Stores[:2] {
+		editReports(c, s, func(report *nodepb.SegmentReport) { report.UnreachableMembers = 1 << 2 })
+	}
+	c.Stores[2].Wipe()
+	c.Stores[2].EditReport = func(report *nodepb.SegmentReport) { report.IsCopied = false }
+	c.Stores[2].Start()
+	c.Sleep(10 * time.Second)
+	require.Empty(t, c.GetStore("store-2").Problem)
+}
+
+func TestReplicaOfADiskThatWasNeverUsedWaitsForNoHost(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateDisks(1)
+	c.Hosts[1].Kill()
+	c.AddStores(1)
+	c.Stores[3].EditReport = func(report *nodepb.SegmentReport) { report.IsCopied = false }
+	c.StartMove()
+	c.Stores[1].SendHeartbeat(&nodepb.SegmentReport{DiskId: c.GetDisk("disk-0").Id, ConfigurationVersion: 2, IsVoting: true, AwaitedGrantNumber: 1})
+	c.Sleep(time.Second)
+	require.NotContains(t, c.GetDisk("disk-0").Problem, "host confirm-down")
+}
+
+func TestMovesThatWaitForAHostTakeNoRebuildSlots(t *testing.T) {
+	const vmCount, diskCount = 40, 20
+	c := coretest.NewCluster(t, 1, 8, 3)
+	c.CreateVMs(vmCount, "")
+	c.CreateDisks(diskCount)
+	var usedDisks []uint64
+	for _, vm := range c.ListVMs() {
+		usedDisks = append(usedDisks, c.GetDisk(vm.Spec.Name+"-0").Id)
+	}
+	c.AddStores(1)
+	c.Stores[3].EditReport = func(report *nodepb.SegmentReport) {
+		report.IsCopied = report.IsCopied && !slices.Contains(usedDisks, report.DiskId)
+	}
+	c.Stores[1].EditReport = func(report *nodepb.SegmentReport) {
+		if slices.Contains(usedDisks, report.DiskId) {
+			report.AwaitedGrantNumber = 1
+		}
+	}
+	c.Stores[0].Kill()
+	c.Sleep(coretest.StoreDeadAfter + time.Minute)
+	require.EqualValues(t, vmCount, c.Term.Core.GetClusterStatus().DegradedSegmentCount)
+}

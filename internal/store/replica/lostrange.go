@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
+	"drainless/internal/store/wire"
+)
+
+// A recovery marks the blocks whose data it cannot know with a zero range of vdisk.LostVersion. That is below every
+// write, so any surviving or later version wins, and it reaches other replicas and snapshots like any zero range.
+
+// prepareGeneration gives up what the operator has confirmed as lost, before the replica joins the first configuration of a generation as entry index.
+func (s *segment) prepareGeneration(config *vdisk.SegmentConfig, index int, hasNoOtherSeed bool) error {
+	if hasNoOtherSeed && (!config.IsSeed(index) || !s.wasComplete) {
+		// Leaving a tombstone deletes the segment's blocks, and the range must be stored before the replica votes.
+		if s.phase == phaseDropped {
+			if err := s.saveMetadata(metadata{token: s.token, phase: phaseRemoved}); err != nil {
+				return err
+			}
+		}
+		if err := s.storeLostRange(wire.Range{BlockCount: wire.GetSegmentBlocks(config)}); err != nil {
+			return err
+		}
+	}
+	if !config.IsSeed(index) {
+		return nil
+	}
+	// No member could copy from a seed with an unreadable chunk.
+	for _, unreadable := range s.node.engine.ListUnreadableChunks() {
+		if unreadable.Key != s.key {
+			continue
+		}
+		for _, extent := range s.node.engine.ListUnreadableExtents(unreadable) {
+			if err := s.storeLostRange(wire.Range{FirstBlock: extent.FirstBlock, BlockCount: uint64(extent.BlockCount)}); err != nil {
+				return err
+			}
+		}
+		if err := s.recordMutation(s.node.engine.DiscardIndexPages(unreadable)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *segment) storeLostRange(blocks wire.Range) error {
+	testhook.MarkBranch("replica.lost-range")
+	for block := blocks.FirstBlock; block < blocks.GetEnd(); block += vdisk.MaxZeroBlocks {
+		write := engine.Write{
+			Version: vdisk.LostVersion, FirstBlock: block, BlockCount: uint32(min(blocks.GetEnd()-block, vdisk.MaxZeroBlocks)), Purpose: engine.PurposeRecovery,
+		}
+		if err := s.recordMutation(s.node.engine.WriteSettled(s.key, write)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
