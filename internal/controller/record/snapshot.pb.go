@@ -34,9 +34,11 @@ type Snapshot struct {
 	CutId   uint64 `protobuf:"fixed64,6,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
 	IsReady bool   `protobuf:"varint,7,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	// The record is from a backup. Its creation may have ended since, and it may have been deleted, unless a quorum has reported it.
-	IsRestored    bool `protobuf:"varint,8,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestored bool `protobuf:"varint,8,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// The cut is confirmed for good, but operators see it as ready only once a quorum of each disk has its manifest.
+	AwaitsManifest bool `protobuf:"varint,9,opt,name=awaits_manifest,json=awaitsManifest,proto3" json:"awaits_manifest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -121,6 +123,13 @@ func (x *Snapshot) GetIsReady() bool {
 func (x *Snapshot) GetIsRestored() bool {
 	if x != nil {
 		return x.IsRestored
+	}
+	return false
+}
+
+func (x *Snapshot) GetAwaitsManifest() bool {
+	if x != nil {
+		return x.AwaitsManifest
 	}
 	return false
 }
@@ -339,7 +348,7 @@ var File_internal_controller_record_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_snapshot_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/record/snapshot.proto\x12\x13drainless.record.v1\"\xf9\x01\n" +
+	")internal/controller/record/snapshot.proto\x12\x13drainless.record.v1\"\xa2\x02\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
@@ -349,7 +358,8 @@ const file_internal_controller_record_snapshot_proto_rawDesc = "" +
 	"\x06cut_id\x18\x06 \x01(\x06R\x05cutId\x12\x19\n" +
 	"\bis_ready\x18\a \x01(\bR\aisReady\x12\x1f\n" +
 	"\vis_restored\x18\b \x01(\bR\n" +
-	"isRestored\"q\n" +
+	"isRestored\x12'\n" +
+	"\x0fawaits_manifest\x18\t \x01(\bR\x0eawaitsManifest\"q\n" +
 	"\fSnapshotDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

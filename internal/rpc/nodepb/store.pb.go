@@ -638,7 +638,9 @@ type SnapshotReport struct {
 	// What the deletion of all of them would free.
 	RetainedBytes uint64 `protobuf:"varint,4,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	// The rest of the replica's data.
-	CurrentBytes  uint64 `protobuf:"varint,5,opt,name=current_bytes,json=currentBytes,proto3" json:"current_bytes,omitempty"`
+	CurrentBytes uint64 `protobuf:"varint,5,opt,name=current_bytes,json=currentBytes,proto3" json:"current_bytes,omitempty"`
+	// Only in the first report after an ExchangeManifests: those that it has requested.
+	Manifests     []*SnapshotManifest `protobuf:"bytes,6,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,13 +710,22 @@ func (x *SnapshotReport) GetCurrentBytes() uint64 {
 	return 0
 }
 
+func (x *SnapshotReport) GetManifests() []*SnapshotManifest {
+	if x != nil {
+		return x.Manifests
+	}
+	return nil
+}
+
 type SnapshotSpace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// What the deletion of only this one would free.
 	ExclusiveBytes uint64 `protobuf:"varint,2,opt,name=exclusive_bytes,json=exclusiveBytes,proto3" json:"exclusive_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica has synced the snapshot's manifest.
+	HasManifest   bool `protobuf:"varint,3,opt,name=has_manifest,json=hasManifest,proto3" json:"has_manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotSpace) Reset() {
@@ -761,6 +772,223 @@ func (x *SnapshotSpace) GetExclusiveBytes() uint64 {
 	return 0
 }
 
+func (x *SnapshotSpace) GetHasManifest() bool {
+	if x != nil {
+		return x.HasManifest
+	}
+	return false
+}
+
+// SnapshotManifest is the proof that a cut was confirmed, and has what a restored controller needs to give it a record.
+// The replicas of the first segment of each of its disks keep it for as long as they have the cut.
+type SnapshotManifest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CutId         uint64                 `protobuf:"fixed64,1,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	CreateUnixNs  int64                  `protobuf:"varint,3,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	VmName        string                 `protobuf:"bytes,4,opt,name=vm_name,json=vmName,proto3" json:"vm_name,omitempty"`
+	Disks         []*ManifestDisk        `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotManifest) Reset() {
+	*x = SnapshotManifest{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotManifest) ProtoMessage() {}
+
+func (x *SnapshotManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotManifest.ProtoReflect.Descriptor instead.
+func (*SnapshotManifest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SnapshotManifest) GetCutId() uint64 {
+	if x != nil {
+		return x.CutId
+	}
+	return 0
+}
+
+func (x *SnapshotManifest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SnapshotManifest) GetCreateUnixNs() int64 {
+	if x != nil {
+		return x.CreateUnixNs
+	}
+	return 0
+}
+
+func (x *SnapshotManifest) GetVmName() string {
+	if x != nil {
+		return x.VmName
+	}
+	return ""
+}
+
+func (x *SnapshotManifest) GetDisks() []*ManifestDisk {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+// ManifestDisk has the fields of record.SnapshotDisk.
+type ManifestDisk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManifestDisk) Reset() {
+	*x = ManifestDisk{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManifestDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManifestDisk) ProtoMessage() {}
+
+func (x *ManifestDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManifestDisk.ProtoReflect.Descriptor instead.
+func (*ManifestDisk) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ManifestDisk) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ManifestDisk) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ManifestDisk) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ManifestDisk) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// ExchangeManifests is for the node's replica of the first segment of a disk.
+type ExchangeManifests struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DiskId uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// The replica saves those whose cut it has.
+	Manifests []*SnapshotManifest `protobuf:"bytes,2,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	// The cuts whose manifests its next SnapshotReport must have.
+	RequestedCutIds []uint64 `protobuf:"fixed64,3,rep,packed,name=requested_cut_ids,json=requestedCutIds,proto3" json:"requested_cut_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ExchangeManifests) Reset() {
+	*x = ExchangeManifests{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeManifests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeManifests) ProtoMessage() {}
+
+func (x *ExchangeManifests) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeManifests.ProtoReflect.Descriptor instead.
+func (*ExchangeManifests) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ExchangeManifests) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *ExchangeManifests) GetManifests() []*SnapshotManifest {
+	if x != nil {
+		return x.Manifests
+	}
+	return nil
+}
+
+func (x *ExchangeManifests) GetRequestedCutIds() []uint64 {
+	if x != nil {
+		return x.RequestedCutIds
+	}
+	return nil
+}
+
 // StartTask makes the node a client of disks that no VM uses. A task ends with its stream, or at the next AdmitStore.
 type StartTask struct {
 	state protoimpl.MessageState  `protogen:"open.v1"`
@@ -777,7 +1005,7 @@ type StartTask struct {
 
 func (x *StartTask) Reset() {
 	*x = StartTask{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +1017,7 @@ func (x *StartTask) String() string {
 func (*StartTask) ProtoMessage() {}
 
 func (x *StartTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +1030,7 @@ func (x *StartTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTask.ProtoReflect.Descriptor instead.
 func (*StartTask) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartTask) GetId() uint64 {
@@ -875,7 +1103,7 @@ type SnapshotCopy struct {
 
 func (x *SnapshotCopy) Reset() {
 	*x = SnapshotCopy{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1115,7 @@ func (x *SnapshotCopy) String() string {
 func (*SnapshotCopy) ProtoMessage() {}
 
 func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1128,7 @@ func (x *SnapshotCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotCopy.ProtoReflect.Descriptor instead.
 func (*SnapshotCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotCopy) GetGrant() []byte {
@@ -942,7 +1170,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1182,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1195,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -1029,7 +1257,7 @@ type DeleteSnapshots struct {
 
 func (x *DeleteSnapshots) Reset() {
 	*x = DeleteSnapshots{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1269,7 @@ func (x *DeleteSnapshots) String() string {
 func (*DeleteSnapshots) ProtoMessage() {}
 
 func (x *DeleteSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1282,7 @@ func (x *DeleteSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshots.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshots) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteSnapshots) GetDiskId() uint64 {
@@ -1130,7 +1358,7 @@ type SegmentReport struct {
 
 func (x *SegmentReport) Reset() {
 	*x = SegmentReport{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1370,7 @@ func (x *SegmentReport) String() string {
 func (*SegmentReport) ProtoMessage() {}
 
 func (x *SegmentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1383,7 @@ func (x *SegmentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentReport.ProtoReflect.Descriptor instead.
 func (*SegmentReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SegmentReport) GetDiskId() uint64 {
@@ -1365,7 +1593,7 @@ type SegmentDescription struct {
 
 func (x *SegmentDescription) Reset() {
 	*x = SegmentDescription{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1605,7 @@ func (x *SegmentDescription) String() string {
 func (*SegmentDescription) ProtoMessage() {}
 
 func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1618,7 @@ func (x *SegmentDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDescription.ProtoReflect.Descriptor instead.
 func (*SegmentDescription) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SegmentDescription) GetRequestId() uint64 {
@@ -1475,7 +1703,7 @@ type KnownGrant struct {
 
 func (x *KnownGrant) Reset() {
 	*x = KnownGrant{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1715,7 @@ func (x *KnownGrant) String() string {
 func (*KnownGrant) ProtoMessage() {}
 
 func (x *KnownGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1728,7 @@ func (x *KnownGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownGrant.ProtoReflect.Descriptor instead.
 func (*KnownGrant) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KnownGrant) GetNumber() uint32 {
@@ -1539,6 +1767,7 @@ type StoreCommand struct {
 	//	*StoreCommand_DeleteSnapshots
 	//	*StoreCommand_StartTask
 	//	*StoreCommand_CancelTask
+	//	*StoreCommand_ExchangeManifests
 	Body isStoreCommand_Body `protobuf_oneof:"body"`
 	// The leader's term. The node ends the stream at a lower one than it has had, unless that is zero.
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
@@ -1556,7 +1785,7 @@ type StoreCommand struct {
 
 func (x *StoreCommand) Reset() {
 	*x = StoreCommand{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1797,7 @@ func (x *StoreCommand) String() string {
 func (*StoreCommand) ProtoMessage() {}
 
 func (x *StoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1810,7 @@ func (x *StoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCommand.ProtoReflect.Descriptor instead.
 func (*StoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreCommand) GetBody() isStoreCommand_Body {
@@ -1690,6 +1919,15 @@ func (x *StoreCommand) GetCancelTask() uint64 {
 	return 0
 }
 
+func (x *StoreCommand) GetExchangeManifests() *ExchangeManifests {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_ExchangeManifests); ok {
+			return x.ExchangeManifests
+		}
+	}
+	return nil
+}
+
 func (x *StoreCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -1774,6 +2012,10 @@ type StoreCommand_CancelTask struct {
 	CancelTask uint64 `protobuf:"fixed64,62,opt,name=cancel_task,json=cancelTask,proto3,oneof"`
 }
 
+type StoreCommand_ExchangeManifests struct {
+	ExchangeManifests *ExchangeManifests `protobuf:"bytes,63,opt,name=exchange_manifests,json=exchangeManifests,proto3,oneof"`
+}
+
 func (*StoreCommand_Admit) isStoreCommand_Body() {}
 
 func (*StoreCommand_Install) isStoreCommand_Body() {}
@@ -1796,6 +2038,8 @@ func (*StoreCommand_StartTask) isStoreCommand_Body() {}
 
 func (*StoreCommand_CancelTask) isStoreCommand_Body() {}
 
+func (*StoreCommand_ExchangeManifests) isStoreCommand_Body() {}
+
 // AdmitStore answers Hello.
 type AdmitStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1816,7 +2060,7 @@ type AdmitStore struct {
 
 func (x *AdmitStore) Reset() {
 	*x = AdmitStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2072,7 @@ func (x *AdmitStore) String() string {
 func (*AdmitStore) ProtoMessage() {}
 
 func (x *AdmitStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2085,7 @@ func (x *AdmitStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitStore.ProtoReflect.Descriptor instead.
 func (*AdmitStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdmitStore) GetIsRolledBack() bool {
@@ -1890,7 +2134,7 @@ type SegmentVersion struct {
 
 func (x *SegmentVersion) Reset() {
 	*x = SegmentVersion{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2146,7 @@ func (x *SegmentVersion) String() string {
 func (*SegmentVersion) ProtoMessage() {}
 
 func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2159,7 @@ func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentVersion.ProtoReflect.Descriptor instead.
 func (*SegmentVersion) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SegmentVersion) GetDiskId() uint64 {
@@ -1949,7 +2193,7 @@ type SearchFormerReplicas struct {
 
 func (x *SearchFormerReplicas) Reset() {
 	*x = SearchFormerReplicas{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2205,7 @@ func (x *SearchFormerReplicas) String() string {
 func (*SearchFormerReplicas) ProtoMessage() {}
 
 func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2218,7 @@ func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchFormerReplicas.ProtoReflect.Descriptor instead.
 func (*SearchFormerReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SearchFormerReplicas) GetSets() []*FormerReplicaSet {
@@ -1998,7 +2242,7 @@ type FormerReplicaSet struct {
 
 func (x *FormerReplicaSet) Reset() {
 	*x = FormerReplicaSet{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2254,7 @@ func (x *FormerReplicaSet) String() string {
 func (*FormerReplicaSet) ProtoMessage() {}
 
 func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2267,7 @@ func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplicaSet.ProtoReflect.Descriptor instead.
 func (*FormerReplicaSet) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FormerReplicaSet) GetDiskId() uint64 {
@@ -2074,7 +2318,7 @@ type FormerReplica struct {
 
 func (x *FormerReplica) Reset() {
 	*x = FormerReplica{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2330,7 @@ func (x *FormerReplica) String() string {
 func (*FormerReplica) ProtoMessage() {}
 
 func (x *FormerReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2343,7 @@ func (x *FormerReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplica.ProtoReflect.Descriptor instead.
 func (*FormerReplica) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FormerReplica) GetStore() string {
@@ -2135,7 +2379,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2391,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2404,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -2179,7 +2423,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2435,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2448,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -2225,7 +2469,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2481,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2494,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -2271,7 +2515,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2527,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2540,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -2320,7 +2564,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2576,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2589,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -2379,7 +2623,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2635,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2648,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{26}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -2433,7 +2677,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2689,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2702,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{27}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -2515,7 +2759,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2771,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2784,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{28}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -2578,7 +2822,7 @@ type DescribeSegments struct {
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2834,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2847,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{29}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -2692,16 +2936,36 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\"\n" +
 	"\n" +
 	"silence_ns\x18\x02 \x01(\x03H\x00R\tsilenceNs\x88\x01\x01B\r\n" +
-	"\v_silence_ns\"\xc6\x01\n" +
+	"\v_silence_ns\"\x84\x02\n" +
 	"\x0eSnapshotReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x129\n" +
 	"\tsnapshots\x18\x03 \x03(\v2\x1b.drainless.v1.SnapshotSpaceR\tsnapshots\x12%\n" +
 	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\x12#\n" +
-	"\rcurrent_bytes\x18\x05 \x01(\x04R\fcurrentBytes\"H\n" +
+	"\rcurrent_bytes\x18\x05 \x01(\x04R\fcurrentBytes\x12<\n" +
+	"\tmanifests\x18\x06 \x03(\v2\x1e.drainless.v1.SnapshotManifestR\tmanifests\"k\n" +
 	"\rSnapshotSpace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
-	"\x0fexclusive_bytes\x18\x02 \x01(\x04R\x0eexclusiveBytes\"\xa5\x01\n" +
+	"\x0fexclusive_bytes\x18\x02 \x01(\x04R\x0eexclusiveBytes\x12!\n" +
+	"\fhas_manifest\x18\x03 \x01(\bR\vhasManifest\"\xae\x01\n" +
+	"\x10SnapshotManifest\x12\x15\n" +
+	"\x06cut_id\x18\x01 \x01(\x06R\x05cutId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
+	"\x0ecreate_unix_ns\x18\x03 \x01(\x03R\fcreateUnixNs\x12\x17\n" +
+	"\avm_name\x18\x04 \x01(\tR\x06vmName\x120\n" +
+	"\x05disks\x18\x05 \x03(\v2\x1a.drainless.v1.ManifestDiskR\x05disks\"q\n" +
+	"\fManifestDisk\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"\x96\x01\n" +
+	"\x11ExchangeManifests\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12<\n" +
+	"\tmanifests\x18\x02 \x03(\v2\x1e.drainless.v1.SnapshotManifestR\tmanifests\x12*\n" +
+	"\x11requested_cut_ids\x18\x03 \x03(\x06R\x0frequestedCutIds\"\xa5\x01\n" +
 	"\tStartTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x125\n" +
 	"\x05disks\x18\x02 \x03(\v2\x1f.drainless.v1.GrantDiskResponseR\x05disks\x12\x17\n" +
@@ -2773,7 +3037,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xa4\a\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xf6\a\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -2787,7 +3051,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"start_task\x18= \x01(\v2\x17.drainless.v1.StartTaskH\x00R\tstartTask\x12!\n" +
 	"\vcancel_task\x18> \x01(\x06H\x00R\n" +
-	"cancelTask\x12\x12\n" +
+	"cancelTask\x12P\n" +
+	"\x12exchange_manifests\x18? \x01(\v2\x1f.drainless.v1.ExchangeManifestsH\x00R\x11exchangeManifests\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12C\n" +
 	"\x10position_to_save\x183 \x01(\v2\x19.drainless.v1.LogPositionR\x0epositionToSave\x12+\n" +
@@ -2864,7 +3129,7 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreMessage)(nil),         // 0: drainless.v1.StoreMessage
 	(*StorePosition)(nil),        // 1: drainless.v1.StorePosition
@@ -2874,77 +3139,84 @@ var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*HostContact)(nil),          // 5: drainless.v1.HostContact
 	(*SnapshotReport)(nil),       // 6: drainless.v1.SnapshotReport
 	(*SnapshotSpace)(nil),        // 7: drainless.v1.SnapshotSpace
-	(*StartTask)(nil),            // 8: drainless.v1.StartTask
-	(*SnapshotCopy)(nil),         // 9: drainless.v1.SnapshotCopy
-	(*TaskReport)(nil),           // 10: drainless.v1.TaskReport
-	(*DeleteSnapshots)(nil),      // 11: drainless.v1.DeleteSnapshots
-	(*SegmentReport)(nil),        // 12: drainless.v1.SegmentReport
-	(*SegmentDescription)(nil),   // 13: drainless.v1.SegmentDescription
-	(*KnownGrant)(nil),           // 14: drainless.v1.KnownGrant
-	(*StoreCommand)(nil),         // 15: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),           // 16: drainless.v1.AdmitStore
-	(*SegmentVersion)(nil),       // 17: drainless.v1.SegmentVersion
-	(*SearchFormerReplicas)(nil), // 18: drainless.v1.SearchFormerReplicas
-	(*FormerReplicaSet)(nil),     // 19: drainless.v1.FormerReplicaSet
-	(*FormerReplica)(nil),        // 20: drainless.v1.FormerReplica
-	(*InstallSegments)(nil),      // 21: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),          // 22: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),          // 23: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),    // 24: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),    // 25: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),        // 26: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),         // 27: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),    // 28: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),     // 29: drainless.v1.DescribeSegments
-	(*LogPosition)(nil),          // 30: drainless.v1.LogPosition
-	(*Origin)(nil),               // 31: drainless.v1.Origin
-	(*v1.GrantDiskResponse)(nil), // 32: drainless.v1.GrantDiskResponse
+	(*SnapshotManifest)(nil),     // 8: drainless.v1.SnapshotManifest
+	(*ManifestDisk)(nil),         // 9: drainless.v1.ManifestDisk
+	(*ExchangeManifests)(nil),    // 10: drainless.v1.ExchangeManifests
+	(*StartTask)(nil),            // 11: drainless.v1.StartTask
+	(*SnapshotCopy)(nil),         // 12: drainless.v1.SnapshotCopy
+	(*TaskReport)(nil),           // 13: drainless.v1.TaskReport
+	(*DeleteSnapshots)(nil),      // 14: drainless.v1.DeleteSnapshots
+	(*SegmentReport)(nil),        // 15: drainless.v1.SegmentReport
+	(*SegmentDescription)(nil),   // 16: drainless.v1.SegmentDescription
+	(*KnownGrant)(nil),           // 17: drainless.v1.KnownGrant
+	(*StoreCommand)(nil),         // 18: drainless.v1.StoreCommand
+	(*AdmitStore)(nil),           // 19: drainless.v1.AdmitStore
+	(*SegmentVersion)(nil),       // 20: drainless.v1.SegmentVersion
+	(*SearchFormerReplicas)(nil), // 21: drainless.v1.SearchFormerReplicas
+	(*FormerReplicaSet)(nil),     // 22: drainless.v1.FormerReplicaSet
+	(*FormerReplica)(nil),        // 23: drainless.v1.FormerReplica
+	(*InstallSegments)(nil),      // 24: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),          // 25: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),          // 26: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),    // 27: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),    // 28: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),        // 29: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),         // 30: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),    // 31: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),     // 32: drainless.v1.DescribeSegments
+	(*LogPosition)(nil),          // 33: drainless.v1.LogPosition
+	(*Origin)(nil),               // 34: drainless.v1.Origin
+	(*v1.GrantDiskResponse)(nil), // 35: drainless.v1.GrantDiskResponse
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
 	4,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
-	30, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
+	33, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
 	1,  // 3: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
 	1,  // 4: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
-	12, // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
+	15, // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 6: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	31, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	34, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
 	1,  // 8: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	12, // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
+	15, // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
 	6,  // 10: drainless.v1.StoreHeartbeat.snapshots:type_name -> drainless.v1.SnapshotReport
-	10, // 11: drainless.v1.StoreHeartbeat.tasks:type_name -> drainless.v1.TaskReport
+	13, // 11: drainless.v1.StoreHeartbeat.tasks:type_name -> drainless.v1.TaskReport
 	5,  // 12: drainless.v1.StoreHeartbeat.host_contacts:type_name -> drainless.v1.HostContact
 	7,  // 13: drainless.v1.SnapshotReport.snapshots:type_name -> drainless.v1.SnapshotSpace
-	32, // 14: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
-	9,  // 15: drainless.v1.StartTask.copy:type_name -> drainless.v1.SnapshotCopy
-	13, // 16: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
-	14, // 17: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
-	16, // 18: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	21, // 19: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	22, // 20: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	23, // 21: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	24, // 22: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	26, // 23: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	29, // 24: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	18, // 25: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
-	11, // 26: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
-	8,  // 27: drainless.v1.StoreCommand.start_task:type_name -> drainless.v1.StartTask
-	30, // 28: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
-	30, // 29: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
-	17, // 30: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
-	19, // 31: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	20, // 32: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	25, // 33: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	27, // 34: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	28, // 35: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	28, // 36: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	0,  // 37: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	15, // 38: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	38, // [38:39] is the sub-list for method output_type
-	37, // [37:38] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	8,  // 14: drainless.v1.SnapshotReport.manifests:type_name -> drainless.v1.SnapshotManifest
+	9,  // 15: drainless.v1.SnapshotManifest.disks:type_name -> drainless.v1.ManifestDisk
+	8,  // 16: drainless.v1.ExchangeManifests.manifests:type_name -> drainless.v1.SnapshotManifest
+	35, // 17: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
+	12, // 18: drainless.v1.StartTask.copy:type_name -> drainless.v1.SnapshotCopy
+	16, // 19: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
+	17, // 20: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
+	19, // 21: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	24, // 22: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	25, // 23: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	26, // 24: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	27, // 25: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	29, // 26: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	32, // 27: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	21, // 28: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	14, // 29: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
+	11, // 30: drainless.v1.StoreCommand.start_task:type_name -> drainless.v1.StartTask
+	10, // 31: drainless.v1.StoreCommand.exchange_manifests:type_name -> drainless.v1.ExchangeManifests
+	33, // 32: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	33, // 33: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
+	20, // 34: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	22, // 35: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	23, // 36: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	28, // 37: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	30, // 38: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	31, // 39: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	31, // 40: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	0,  // 41: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	18, // 42: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	42, // [42:43] is the sub-list for method output_type
+	41, // [41:42] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -2960,11 +3232,11 @@ func file_internal_rpc_nodepb_store_proto_init() {
 	}
 	file_internal_rpc_nodepb_store_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_rpc_nodepb_store_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_rpc_nodepb_store_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_rpc_nodepb_store_proto_msgTypes[11].OneofWrappers = []any{
 		(*StartTask_CutId)(nil),
 		(*StartTask_Copy)(nil),
 	}
-	file_internal_rpc_nodepb_store_proto_msgTypes[15].OneofWrappers = []any{
+	file_internal_rpc_nodepb_store_proto_msgTypes[18].OneofWrappers = []any{
 		(*StoreCommand_Admit)(nil),
 		(*StoreCommand_Install)(nil),
 		(*StoreCommand_Delete)(nil),
@@ -2976,6 +3248,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreCommand_DeleteSnapshots)(nil),
 		(*StoreCommand_StartTask)(nil),
 		(*StoreCommand_CancelTask)(nil),
+		(*StoreCommand_ExchangeManifests)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2983,7 +3256,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
