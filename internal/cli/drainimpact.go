@@ -15,10 +15,24 @@ import (
 // promisedPause is the limit of promise P5.
 const promisedPause = 100 * time.Millisecond
 
-// describeDrainImpact returns a sentence about the delays that the attempts of drain have caused, or "" if there were none.
+// describeDrainImpact returns a sentence about the delays that the attempts of drain have caused, and one about those that are not known yet, or "".
 func describeDrainImpact(ctx context.Context, client *apiclient.Client, drain *apiv1.Drain) (string, error) {
 	migrations, err := client.ListAllMigrations(ctx, &apiv1.ListMigrationsRequest{Page: &apiv1.Page{Size: apiv1.MaxPageSize}, DrainId: drain.Id})
-	return formatDelays(migrations), err
+	return formatDelays(migrations) + formatUnreportedDelays(migrations), err
+}
+
+// formatUnreportedDelays covers the attempts whose hosts still measure their requests, which takes 2 s from the pause.
+func formatUnreportedDelays(migrations []*apiv1.Migration) string {
+	unreportedCount := 0
+	for _, migration := range migrations {
+		if migration.DiskImpact == nil && migration.Result.GetMetrics().GetIsDiskImpactMeasured() {
+			unreportedCount++
+		}
+	}
+	if unreportedCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" Disk requests over 200ms are not reported yet for %s; see 'drainless migration list'.", english.Plural(unreportedCount, "attempt", ""))
 }
 
 func formatDelays(migrations []*apiv1.Migration) string {

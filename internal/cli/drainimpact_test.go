@@ -20,3 +20,10 @@ func TestDrainNamesTheDelaysOfItsGuests(t *testing.T) {
 	description := formatDelays([]*apiv1.Migration{newMigration(300*time.Millisecond, 0), newMigration(150*time.Millisecond, 0), stalled})
 	require.Regexp(t, `2 pauses over 100ms \(at most 300.*3 disk requests over 200ms, 1 throttled attempt \(by up to 50%\)`, description)
 }
+
+func TestDrainCountsTheAttemptsWhoseDelaysAreNotReported(t *testing.T) {
+	measured := &apiv1.AttemptResult{Metrics: &apiv1.AttemptMetrics{IsDiskImpactMeasured: true}}
+	migrations := []*apiv1.Migration{{}, {Result: measured, DiskImpact: &apiv1.DiskImpact{}}}
+	require.Empty(t, formatUnreportedDelays(migrations))
+	require.Contains(t, formatUnreportedDelays(append(migrations, &apiv1.Migration{Result: measured})), "not reported yet for 1 attempt;")
+}

@@ -29,20 +29,21 @@ func sumSamples(t *testing.T, exposition, series string) (sum float64) {
 	return sum
 }
 
-// checkMetrics expects a cluster whose one VM has moved once.
+// checkMetrics expects a cluster whose one VM has moved twice: off its host, and back for the wave's proof.
 func checkMetrics(d *deployment) {
 	t := d.t
 	waitForMatch(t, `^drainless_vms\{state="running"\} 1$`, d.scrapeAllNodes)
 	// An attempt that an earlier scrape has counted must not count again.
 	exposition := d.scrapeAllNodes()
-	// A change of the leader may lose the one attempt, and overloaded machines have those.
+	// A change of the leader may lose an attempt, and overloaded machines have those.
 	if strings.Count(d.runScript("cat controller-*.log"), "this controller is the leader") == 1 {
 		for _, series := range []string{
 			`drainless_migrations_total{outcome="completed"}`, `drainless_pause_phase_seconds_count{phase="commit"}`,
-			"drainless_hold_seconds_count", "drainless_carried_requests_count", "drainless_controller_leader",
+			"drainless_hold_seconds_count", "drainless_carried_requests_count",
 		} {
-			require.Equal(t, 1.0, sumSamples(t, exposition, series), series)
+			require.Equal(t, 2.0, sumSamples(t, exposition, series), series)
 		}
+		require.Equal(t, 1.0, sumSamples(t, exposition, "drainless_controller_leader"))
 		require.Positive(t, sumSamples(t, exposition, "drainless_pause_seconds_sum"))
 	}
 	require.Equal(t, 1.0, sumSamples(t, exposition, `drainless_host_copies{state="running"}`))
