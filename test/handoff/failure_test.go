@@ -67,7 +67,15 @@ func TestWronglyConfirmedHostIsFencedAndStopsItsVM(t *testing.T) {
 	c.PartitionNode("controller-0", "host-0")
 	c.WaitUntil("host-0 is disconnected", func() bool { return !c.GetVM(clustertest.VMName).IsHostConnected })
 	_, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
-	require.NoError(t, err)
+	require.ErrorContains(t, err, "has just had a request from it")
+
+	// A frozen agent looks like a dead one, once the store nodes have read its last requests.
+	require.NoError(t, c.GetNode("host-0").Signal(syscall.SIGSTOP))
+	c.WaitUntil("host-0 is confirmed down", func() bool {
+		_, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
+		return err == nil
+	})
+	require.NoError(t, c.GetNode("host-0").Signal(syscall.SIGCONT))
 	_, err = c.Operator.StartVm(c.Context, &apiv1.StartVmRequest{Name: clustertest.VMName, Host: "host-1", Wait: true})
 	require.NoError(t, err)
 

@@ -161,6 +161,7 @@ func TestDeploymentPage(t *testing.T) {
 	require.Contains(t, d.runScript(loadWalkthrough(t, "docs/upgrade.md").takeScript("Versions")), "store_protocol")
 
 	checkMetrics(d)
+	d.runScript("drainless vm migrate database --to host-2 --max-pause 1m")
 	checkAgentRestart(d)
 	checkRestore(d)
 	checkAuthorityRotation(d)

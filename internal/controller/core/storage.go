@@ -25,10 +25,14 @@ type storageState struct {
 	disksByName btree.Map[string, *disk]
 	grants      *grants.Manager
 	Snapshots   *snapshots.Manager
+	// hostProbes are the open ones of CheckHostSilence.
+	hostProbes []*hostProbe
+	// probeSessions has the session of each connected store node that answers them, by name.
+	probeSessions map[string]Session
 }
 
 func newStorageState(diskCount int) storageState {
-	return storageState{disks: make(map[uint64]*disk, diskCount)}
+	return storageState{disks: make(map[uint64]*disk, diskCount), probeSessions: map[string]Session{}}
 }
 
 func (c *Core) loadStores(records []record.Record) {
@@ -45,8 +49,12 @@ func (c *Core) loadStores(records []record.Record) {
 // ConnectStore answers the Hello that starts session.
 func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHello) {
 	c.applyNodeTerm(name, func() record.Record { return c.storage.GetOrAddStore(name).Store }, hello.HighestTerm)
+	c.Machines.RecordProcessAge(pki.Identity{Role: pki.RoleStore, Name: name}, hello.ProcessAgeNs)
 	c.storage.ConnectStore(name, uint64(session), hello)
 	c.Snapshots.ConnectStore(name, uint64(session))
+	if delete(c.probeSessions, name); hello.CanProbeHosts {
+		c.probeSessions[name] = session
+	}
 }
 
 // MayHaveDeferredHellos reports whether the absence of a node may be only the leader's backlog.
@@ -56,12 +64,16 @@ func (c *Core) MayHaveDeferredHellos() bool { return c.storage.MayHaveDeferredHe
 func (c *Core) DisconnectStore(name string) {
 	c.storage.DisconnectStore(name)
 	c.Snapshots.DisconnectStore(name)
+	delete(c.probeSessions, name)
 }
 
 // HandleStoreHeartbeat applies a heartbeat of the store's current session.
 func (c *Core) HandleStoreHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat) {
 	c.storage.HandleHeartbeat(name, heartbeat)
 	c.Snapshots.HandleHeartbeat(name, heartbeat)
+	for _, contact := range heartbeat.HostContacts {
+		c.applyHostContact(name, contact)
+	}
 }
 
 // storageEnvironment implements segments.Environment.

@@ -24,6 +24,7 @@ import (
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/origin"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -151,7 +152,7 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 		return err
 	}
 	if err := stream.Send(&relay.Batch{
-		Address: g.config.Address, ProcessId: processID, Origin: g.config.Origin, Term: leadership.Term,
+		Address: g.config.Address, ProcessId: processID, ProcessAgeNs: int64(origin.GetProcessAge()), Origin: g.config.Origin, Term: leadership.Term,
 		Features: feature.ListNames(), FollowedPosition: g.followedPosition.Load(),
 	}); err != nil {
 		return err

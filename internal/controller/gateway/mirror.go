@@ -162,6 +162,7 @@ func (m *hostMirror) unwrap(envelope *relay.Envelope) *nodepb.HostCommand {
 type storeMirror struct {
 	// description is the Hello without its segments.
 	description *nodepb.StoreHello
+	helloTime   time.Time
 	segments    segmentReports
 }
 
@@ -177,7 +178,7 @@ func (m *storeMirror) apply(message *nodepb.StoreMessage) (*relay.Envelope, erro
 	reports := message.GetHeartbeat().GetSegments()
 	if hello := message.GetHello(); hello != nil {
 		reports, hello.Segments, hello.SteadySegments = hello.Segments, nil, nil
-		m.description = proto.CloneOf(hello)
+		m.description, m.helloTime = proto.CloneOf(hello), time.Now()
 		hello.Segments = reports
 		if hello.Position == nil {
 			return nil, status.Error(codes.InvalidArgument, "the Hello has no position")
@@ -202,6 +203,9 @@ func (*storeMirror) getReplayBacklog() int { return storeReplayBacklog }
 
 func (m *storeMirror) buildHello() *relay.Envelope {
 	hello := proto.CloneOf(m.description)
+	if hello.ProcessAgeNs > 0 {
+		hello.ProcessAgeNs += int64(time.Since(m.helloTime))
+	}
 	m.segments.addToHello(hello)
 	return wrapStoreMessage(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }

@@ -53,6 +53,7 @@ func (l *Leader) registerLink(link *gatewayLink, batch *relay.Batch) error {
 	}
 	l.links[link] = struct{}{}
 	clear(l.movedHosts)
+	l.core.Machines.RecordProcessAge(pki.Identity{Role: pki.RoleController, Name: link.controller}, batch.ProcessAgeNs)
 	l.core.Controllers.Register(link.controller, batch.Address, batch.Origin)
 	l.core.Controllers.Connect(link.controller, batch.ProcessId, batch.Features)
 	l.updateControllerHealth(link.controller)

@@ -150,6 +150,9 @@ func (s *Service) GetDrain(ctx context.Context, request *apiv1.GetDrainRequest) 
 }
 
 func (s *Service) ConfirmHostDown(ctx context.Context, request *apiv1.ConfirmHostDownRequest) (*apiv1.Host, error) {
+	if _, err := serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).CheckHostSilence); err != nil {
+		return nil, err
+	}
 	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).ConfirmHostDown)
 }
 

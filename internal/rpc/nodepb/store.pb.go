@@ -220,7 +220,9 @@ type StoreHello struct {
 	// segments then omits. Each is three words: disk_id, index << 32 | configuration_version, and live_bytes.
 	SteadySegments []uint64 `protobuf:"fixed64,48,rep,packed,name=steady_segments,json=steadySegments,proto3" json:"steady_segments,omitempty"`
 	// The time since its process started, or zero if the node reports none.
-	ProcessAgeNs  int64 `protobuf:"varint,90,opt,name=process_age_ns,json=processAgeNs,proto3" json:"process_age_ns,omitempty"`
+	ProcessAgeNs int64 `protobuf:"varint,90,opt,name=process_age_ns,json=processAgeNs,proto3" json:"process_age_ns,omitempty"`
+	// The node answers StoreCommand.probed_host.
+	CanProbeHosts bool `protobuf:"varint,91,opt,name=can_probe_hosts,json=canProbeHosts,proto3" json:"can_probe_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *StoreHello) GetProcessAgeNs() int64 {
 	return 0
 }
 
+func (x *StoreHello) GetCanProbeHosts() bool {
+	if x != nil {
+		return x.CanProbeHosts
+	}
+	return false
+}
+
 type StoreBoot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The wire.Position.Boot of a process.
@@ -426,8 +435,7 @@ type StoreHeartbeat struct {
 	Tasks []*TaskReport `protobuf:"bytes,61,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// The longest time for which an open connection from a host has received nothing. An idle one receives a ping every 5 s.
 	HostSilenceNs uint64 `protobuf:"varint,70,opt,name=host_silence_ns,json=hostSilenceNs,proto3" json:"host_silence_ns,omitempty"`
-	// The node answers each StoreCommand.probed_host at once, in host_contacts.
-	CanProbeHosts bool           `protobuf:"varint,90,opt,name=can_probe_hosts,json=canProbeHosts,proto3" json:"can_probe_hosts,omitempty"`
+	// One for each StoreCommand.probed_host since the previous message.
 	HostContacts  []*HostContact `protobuf:"bytes,91,rep,name=host_contacts,json=hostContacts,proto3" json:"host_contacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -559,13 +567,6 @@ func (x *StoreHeartbeat) GetHostSilenceNs() uint64 {
 		return x.HostSilenceNs
 	}
 	return 0
-}
-
-func (x *StoreHeartbeat) GetCanProbeHosts() bool {
-	if x != nil {
-		return x.CanProbeHosts
-	}
-	return false
 }
 
 func (x *StoreHeartbeat) GetHostContacts() []*HostContact {
@@ -2886,7 +2887,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xb6\x04\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xde\x04\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2904,10 +2905,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x06origin\x18\x0e \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12'\n" +
 	"\x0fsteady_segments\x180 \x03(\x06R\x0esteadySegments\x12$\n" +
-	"\x0eprocess_age_ns\x18Z \x01(\x03R\fprocessAgeNs\">\n" +
+	"\x0eprocess_age_ns\x18Z \x01(\x03R\fprocessAgeNs\x12&\n" +
+	"\x0fcan_probe_hosts\x18[ \x01(\bR\rcanProbeHosts\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xcb\x05\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xa3\x05\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -2928,8 +2930,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"slow_peers\x18\v \x03(\tR\tslowPeers\x12:\n" +
 	"\tsnapshots\x18< \x03(\v2\x1c.drainless.v1.SnapshotReportR\tsnapshots\x12.\n" +
 	"\x05tasks\x18= \x03(\v2\x18.drainless.v1.TaskReportR\x05tasks\x12&\n" +
-	"\x0fhost_silence_ns\x18F \x01(\x04R\rhostSilenceNs\x12&\n" +
-	"\x0fcan_probe_hosts\x18Z \x01(\bR\rcanProbeHosts\x12>\n" +
+	"\x0fhost_silence_ns\x18F \x01(\x04R\rhostSilenceNs\x12>\n" +
 	"\rhost_contacts\x18[ \x03(\v2\x19.drainless.v1.HostContactR\fhostContactsB\r\n" +
 	"\v_live_bytes\"T\n" +
 	"\vHostContact\x12\x12\n" +

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -57,6 +58,11 @@ func New(machineID MachineID, directory string) *nodepb.Origin {
 	}
 	return &nodepb.Origin{MachineId: readMachineID(), HardwareIds: listHardwareIDs(), Directory: directory, DirectoryId: directoryID}
 }
+
+var processStartTime = time.Now()
+
+// GetProcessAge returns the time since this process started, by which a wave dates the reboot of a node without a host.
+func GetProcessAge() time.Duration { return time.Since(processStartTime) }
 
 // readDirectoryID returns "" for a directory that does not exist.
 func readDirectoryID(directory string) string {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"drainless/internal/platform/clock"
 	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -38,6 +39,8 @@ type connection struct {
 	daemon  *daemon
 	link    *link.Conn
 	replica *replica.Connection
+	// requestTime is the clock.Now of its last request, or of its start.
+	requestTime atomic.Int64
 	// waitingBytes is the memory of its requests in the schedulers.
 	waitingBytes atomic.Int64
 	// drained fires when replies have been collected or waiting requests handled.
@@ -82,8 +85,8 @@ func (d *daemon) serveConnection(ctx context.Context, socket transport.Conn) {
 	c := &connection{daemon: d, link: link.Accept(socket)}
 	c.replica = d.replicas.Accept(role, peer.Name, c.link.Wake)
 	if peer.Role == pki.RoleHost {
-		d.hostLinks.addLink(c.link, peer.Name)
-		defer d.hostLinks.removeLink(c.link)
+		d.hostLinks.addLink(c, peer.Name)
+		defer d.hostLinks.removeLink(c)
 	}
 	defer d.reads.notifyCapacity()
 	defer c.replica.Close()
@@ -105,7 +108,7 @@ func (c *connection) Collect(batch []wire.Message) []wire.Message {
 }
 
 func (c *connection) receive(ctx context.Context, requests []wire.Message) {
-	if len(requests) >= burstRequestCount {
+	if c.requestTime.Store(int64(clock.Now())); len(requests) >= burstRequestCount {
 		processors.RaiseForBurst()
 	}
 	if delayer := c.daemon.config.Hooks.Delayer; delayer != nil {

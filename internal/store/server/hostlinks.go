@@ -4,7 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"drainless/internal/store/link"
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/nodepb"
 )
 
 // maxHostSilence is the silence after which a host has told the other nodes of its broken link, if it runs.
@@ -13,14 +14,30 @@ const maxHostSilence = 15 * time.Second
 // hostLinks has the open connections from hosts, with the name of each host.
 type hostLinks struct{ names sync.Map }
 
-func (h *hostLinks) addLink(conn *link.Conn, hostName string) { h.names.Store(conn, hostName) }
-func (h *hostLinks) removeLink(conn *link.Conn)               { h.names.Delete(conn) }
+func (h *hostLinks) addLink(c *connection, hostName string) {
+	c.requestTime.Store(int64(clock.Now()))
+	h.names.Store(c, hostName)
+}
+
+func (h *hostLinks) removeLink(c *connection) { h.names.Delete(c) }
+
+// getContact does not use link.Conn.GetSilence, for which a dead host is active while its requests wait.
+func (h *hostLinks) getContact(hostName string) *nodepb.HostContact {
+	contact := &nodepb.HostContact{Host: hostName}
+	for conn, name := range h.names.Range {
+		silenceNs := int64(clock.Now()) - conn.(*connection).requestTime.Load()
+		if name == hostName && (contact.SilenceNs == nil || silenceNs < *contact.SilenceNs) {
+			contact.SilenceNs = &silenceNs
+		}
+	}
+	return contact
+}
 
 // getLongestSilence returns StoreHeartbeat.HostSilenceNs. A host is as silent as the most active of its connections.
 func (h *hostLinks) getLongestSilence() (longest time.Duration) {
 	silences := map[any]time.Duration{}
 	for conn, hostName := range h.names.Range {
-		silence := conn.(*link.Conn).GetSilence()
+		silence := conn.(*connection).link.GetSilence()
 		if previous, exists := silences[hostName]; !exists || silence < previous {
 			silences[hostName] = silence
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"drainless/internal/platform/sliceset"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/origin"
@@ -21,7 +22,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	session, hello := d.replicas.OpenSession()
 	hello.Address, hello.FailureDomain, hello.MountPoint = address, d.config.FailureDomain, d.mountPoint
 	hello.Origin = origin.New(d.config.MachineID, d.config.DataDirectory)
-	hello.MachineId = hello.Origin.MachineId
+	hello.MachineId, hello.ProcessAgeNs, hello.CanProbeHosts = hello.Origin.MachineId, int64(origin.GetProcessAge()), true
 	_, err := d.engine.Commit()
 	d.commitSignal.raise()
 	if err != nil {
@@ -40,6 +41,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	tasks := worker.NewRunner(pool.Config{Transport: d.config.Transport, Verifier: d.config.Credentials.GrantVerifier(), Logger: d.logger})
 	defer tasks.Close()
 	var heartbeatTime time.Time
+	var probedHosts []string
 	for {
 		select {
 		case err := <-receiveErrors:
@@ -50,17 +52,23 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			if err := session.ApplyCommand(command); err != nil {
 				return err
 			}
-			tasks.ApplyCommand(ctx, command)
+			if tasks.ApplyCommand(ctx, command); command.ProbedHost != "" {
+				probedHosts = sliceset.Add(probedHosts, command.ProbedHost)
+			}
 		case <-ticker.C:
 			heartbeat, err := session.CreateHeartbeat()
 			if err != nil {
 				return err
 			}
-			if len(heartbeat.Segments)+len(heartbeat.Snapshots) == 0 && !tasks.HasEndedTask() && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
+			if len(heartbeat.Segments)+len(heartbeat.Snapshots)+len(probedHosts) == 0 && !tasks.HasEndedTask() && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
 				continue
 			}
 			d.fillHeartbeat(heartbeat)
 			heartbeat.Tasks = tasks.TakeReports()
+			for _, name := range probedHosts {
+				heartbeat.HostContacts = append(heartbeat.HostContacts, d.hostLinks.getContact(name))
+			}
+			probedHosts = nil
 			if err := stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: heartbeat}}); err != nil {
 				return err
 			}

@@ -72,10 +72,19 @@ func (h *Host) copyNodeState() bool {
 	return true
 }
 
+// RecordProcessAge precedes the connection of a store node or a controller. ageNs is zero if the node reports none.
+func (r *Registry) RecordProcessAge(identity pki.Identity, ageNs int64) {
+	if n := r.nodes[identity]; n != nil {
+		if n.processStartUnixNs = 0; ageNs > 0 {
+			n.processStartUnixNs = r.config.Clock.Now().UnixNano() - ageNs
+		}
+	}
+}
+
 func (n *node) refreshAgentless() {
 	if h := n.host; h != nil && h.copyNodeState() {
 		if h.isConnected {
-			h.Apply(Booted{BootID: h.BootId})
+			h.Apply(Booted{BootID: h.BootId, KernelStartUnixNs: n.processStartUnixNs})
 		}
 		h.publish()
 	}

@@ -30,6 +30,8 @@ type node struct {
 	listingPermits []*permit
 	// kernelStartUnixNs is zero unless an agent has reported it in this term.
 	kernelStartUnixNs int64
+	// processStartUnixNs is the same for a store node or a controller, whose new process counts as its reboot.
+	processStartUnixNs int64
 }
 
 // machineKey selects the nodes with a role on the machines with an id. Clones of

@@ -8,6 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"drainless/internal/controller/core/coretest"
+	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -323,4 +326,31 @@ func TestAcknowledgementAfterAHookEndsTheWaitForAReboot(t *testing.T) {
 	c.EndHook(c.StartHook(), "")
 	c.AcknowledgePatch("host-0")
 	require.EqualValues(t, 1, c.WaitForWave(coretest.WaveFinished).DoneCount)
+}
+
+func TestAgeOfANodesProcessDatesItsReboot(t *testing.T) {
+	for processAge, isReboot := range map[time.Duration]bool{time.Second: true, 5500 * time.Millisecond: false, 0: false} {
+		c := coretest.NewSharedCluster(t, 1, 1, 3)
+		connect := func(processID uint64, age time.Duration) {
+			c.Term.Apply(func(running *core.Core) {
+				running.Machines.RecordProcessAge(pki.Identity{Role: pki.RoleController, Name: "patched"}, int64(age))
+				for _, name := range []string{"other", "patched"} {
+					running.Controllers.Register(name, name+":1", &nodepb.Origin{MachineId: name})
+					running.Controllers.Connect(name, processID, feature.ListNames())
+					running.Controllers.SetHealth(name, true)
+				}
+			})
+		}
+		connect(1, time.Hour)
+		c.StartWave(coretest.NewHookPolicy(1), "patched")
+		c.WaitForPhase(coretest.HostSafe)
+		require.Len(t, c.ClaimHosts(7), 1)
+		c.Term.Apply(func(running *core.Core) { running.Controllers.SetHealth("patched", false) })
+		c.Sleep(time.Second)
+		coretest.MustCall(c, coretest.AsQuery((*core.Core).AcknowledgePatch), &apiv1.AcknowledgePatchRequest{Names: []string{"patched"}, ClaimId: 7, MayHaveOrderedReboot: true})
+		c.Sleep(5 * time.Second)
+		connect(2, processAge)
+		c.Sleep(5 * time.Second)
+		require.Equal(t, isReboot, c.GetWave().DoneCount == 1, "age %s: %v", processAge, c.ListWaveHosts())
+	}
 }

@@ -165,7 +165,7 @@ func (s *Scheduler) onVMStalled(v *VM, reason string) {
 
 func (w *Wave) recordStall(v *VM) {
 	if ids := w.stored.StalledVmIds; len(ids) < maxListedLossCount && !slices.Contains(ids, v.Spec.Id) {
-		w.edit().StalledVmIds = append(w.stored.StalledVmIds, v.Spec.Id)
+		w.edit().StalledVmIds = sliceset.Add(w.stored.StalledVmIds, v.Spec.Id)
 	}
 }
 

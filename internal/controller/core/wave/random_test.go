@@ -54,7 +54,9 @@ type modelWave struct {
 	finishedNoticeIDs        []uint64
 	// lossTime is when a VM was first killed on one of its hosts, or zero.
 	lossTime time.Time
-	// result is nil until it has ended or halted.
+	// resumeCount is how often its operator still resumes it after a halt.
+	resumeCount int
+	// result is nil until it has ended, or halted for good.
 	result *apiv1.Wave
 }
 
@@ -97,6 +99,8 @@ func newWaveModel(t *testing.T, seed uint64) *waveModel {
 	} else {
 		m.Cluster = coretest.NewCluster(t, seed, hostCount, quorumSize)
 	}
+	m.Config.AttemptTimeout = 20 * time.Second
+	m.RestartController(0)
 	for index := range m.random.IntN(7) {
 		host, group := m.Hosts[m.random.IntN(hostCount)].Name, ""
 		if index < 2 {
@@ -149,7 +153,7 @@ func (m *waveModel) addControllers() {
 }
 
 func (m *waveModel) startWave(names []string) {
-	w := &modelWave{names: names, patchedHosts: map[string]bool{}, noticedVMs: map[string]bool{}, policy: &apiv1.WavePolicy{
+	w := &modelWave{names: names, resumeCount: m.random.IntN(3), patchedHosts: map[string]bool{}, noticedVMs: map[string]bool{}, policy: &apiv1.WavePolicy{
 		MaxHosts: 1 + m.random.Uint32N(3), FirstStageHostCount: 1 + m.random.Uint32N(3), MaxPerGroup: 1 + m.random.Uint32N(2), NeedsAcknowledgement: true,
 		HealthPeriodNs: int64(modelHealthPeriod), StallTimeoutNs: int64(10 * time.Second), PatchTimeoutNs: int64(15 * time.Second),
 	}}
@@ -228,6 +232,20 @@ func (m *waveModel) runNoticeHooks(w *modelWave) {
 func (m *waveModel) controlWave(w *modelWave, action apiv1.WaveAction) {
 	m.logStep(action, w.names)
 	_, _ = coretest.Call(m.Cluster, (*core.Core).ControlWave, &apiv1.ControlWaveRequest{Id: w.id, Action: action})
+}
+
+func (m *waveModel) resumeWave(w *modelWave) {
+	if w.resumeCount--; m.random.IntN(2) == 0 {
+		m.controlWave(w, apiv1.WaveAction_WAVE_ACTION_RESUME)
+		return
+	}
+	// Only a failed host can be claimed again, and checkSuccess requires that it is.
+	m.controlWave(w, coretest.WaveRetry)
+	for _, name := range w.names {
+		if m.getMember(w, name).Phase <= coretest.HostSafe {
+			delete(w.patchedHosts, name)
+		}
+	}
 }
 
 // runCommand does something after which a wave must still succeed. The leader may refuse it.
@@ -363,7 +381,9 @@ func (m *waveModel) runStep() (isOpen bool) {
 		if w.result != nil {
 			continue
 		}
-		if view := m.getWave(w); view.Drain.EndUnixNs != 0 || view.State == coretest.WaveHalted {
+		if view := m.getWave(w); m.hasFaults && view.State == coretest.WaveHalted && w.resumeCount > 0 {
+			m.resumeWave(w)
+		} else if view.Drain.EndUnixNs != 0 || view.State == coretest.WaveHalted {
 			m.logStep("result", w.names, view.State, view.Reason, view.Problems)
 			require.True(m.T, m.hasFaults || len(view.Problems) == 0, "a wave without faults has failed")
 			if w.result = view; len(view.Problems) == 0 {
