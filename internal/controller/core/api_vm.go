@@ -20,6 +20,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/grants"
+	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
@@ -242,7 +243,9 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 // DeleteVM implements the operator API.
 func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmResponse], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) error {
-		if v.Stop.GetDeleteVm() && v.Stop.DeleteDisks != request.DeleteDisks {
+		// After a restore, another VM may use a disk. Only a deletion that keeps the disks then ends.
+		isBlocked := !v.mayRun() && v.Stop.GetDeleteDisks() && v.wait.Reason == lifecycle.WaitForGrants
+		if v.Stop.GetDeleteVm() && v.Stop.DeleteDisks != request.DeleteDisks && !isBlocked {
 			return apicall.NewStateError("VM %q is already being deleted with delete_disks=%t, which cannot change", request.Name, v.Stop.DeleteDisks)
 		}
 		if !request.Force && (v.IsActive || v.Start != nil || v.attempt != nil) {
@@ -267,7 +270,14 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 		stop.Force, stop.Restart, stop.DeleteVm, stop.DeleteDisks = true, false, true, request.DeleteDisks
 		return nil
 	})
+	var stop *record.StopRequest
+	if v := c.vms[vmID]; v != nil {
+		stop = v.Stop
+	}
 	return Query[*apiv1.DeleteVmResponse]{Topics: []Topic{{VMID: vmID}}, Poll: func() (*apiv1.DeleteVmResponse, bool, error) {
+		if request.DeleteDisks && stop != nil && !stop.DeleteDisks {
+			return nil, true, status.Errorf(codes.Aborted, "a later deletion of VM %q has kept its disks", request.Name)
+		}
 		return &apiv1.DeleteVmResponse{}, c.vms[vmID] == nil, nil
 	}}, err
 }

@@ -66,6 +66,11 @@ func TestDisksOfACopyThatCannotBeAdoptedAreInUse(t *testing.T) {
 			c.WaitUntil("the VM has its disks", func() bool { return len(c.GetVM("vm").Spec.Disks) == 3 })
 			c.MigrateVM("vm", "host-1")
 		},
+		"remedy after a deletion with the disks": func(c *coretest.Cluster) {
+			scheduleCall(c, time.Second, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old", Force: true})
+			coretest.RequireRefusal(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "old", Force: true, DeleteDisks: true}, codes.Aborted, "has kept its disks")
+			c.WaitUntil("the VM has its disks", func() bool { return len(c.GetVM("vm").Spec.Disks) == 3 })
+		},
 		"forced stop": func(c *coretest.Cluster) {
 			c.StopAndWait("vm")
 			c.RequireRunningHosts(c.GetVM("vm"))
@@ -193,4 +198,20 @@ func TestRestoredTombstoneSparesALaterBootOfItsVM(t *testing.T) {
 	c.WaitForVMCount(1)
 	c.Sleep(10 * time.Second)
 	c.RequireRunningHosts(started, "host-1")
+}
+
+func TestSupersededCopyOfARestoredAttemptIsStopped(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.StartMigration("vm", "host-1")
+	backup := c.TakeSnapshot()
+	c.WaitForMigrationState(coretest.MigrationCompleted)
+	c.ConfirmRunningHostDown(c.Hosts[1])
+	c.StartVM("vm", "host-0")
+	c.Sleep(time.Second)
+	c.StopAndWait("vm")
+	c.RestoreEtcd(backup)
+	c.Sleep(20 * time.Second)
+	c.ReconnectHost(c.Hosts[1])
+	c.RequireRunningHosts(c.StartVM("vm", "host-0"), "host-0")
 }

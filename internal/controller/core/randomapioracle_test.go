@@ -157,6 +157,9 @@ func (g *generator) describeVMs() (description string) {
 	for _, v := range g.ListVMs() {
 		description += fmt.Sprintf("\n%s is %s on %q with grant %d: %s", v.Spec.Name, v.State, v.Host, v.GrantNumber, v.Reason)
 	}
+	for _, migration := range g.ListMigrations(&apiv1.ListMigrationsRequest{OnlyOpen: true}) {
+		description += fmt.Sprintf("\n%v", migration)
+	}
 	for _, h := range g.Hosts {
 		description += fmt.Sprintf("\n%s: %s", h.Name, g.GetHost(h.Name).UnsafeReason)
 	}

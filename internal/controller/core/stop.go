@@ -164,6 +164,7 @@ func (c *Core) advanceStop(v *vm) {
 		if index := v.findChangingDisk(); index >= 0 && v.disks[index].isDetaching() {
 			dropDisk(c, v, index) // The operator has asked to keep its data.
 		}
+		c.queueUnrecordedUsers(v)
 		c.removeVM(v, request.DeleteDisks, permit)
 	} else if request.Restart {
 		v.edit().IsLost = true // If the start fails, nobody has asked for the VM to be stopped.

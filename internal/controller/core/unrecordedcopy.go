@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"drainless/internal/controller/core/ownership"
@@ -90,4 +91,15 @@ func (c *Core) areCopiesRecorded(v *vm) bool {
 	return !slices.ContainsFunc(v.reporters, func(h *host) bool {
 		return hasRightToRun(h.reports[v.Spec.Id]) && v.hasUnrecordedCopy(h) && (!c.isClaimOverdue(v, h) || c.listShownDisks(v, h) != nil)
 	})
+}
+
+// queueUnrecordedUsers repeats the adoptions that the record of v may have prevented.
+func (c *Core) queueUnrecordedUsers(v *vm) {
+	for _, d := range v.disks {
+		for _, vmID := range c.unknownVMsByDisk[d.Id] {
+			if user := cmp.Or(c.vms[vmID], c.unknownVMs[vmID]); user != nil {
+				c.vmQueue.Push(user)
+			}
+		}
+	}
 }

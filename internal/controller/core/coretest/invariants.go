@@ -29,6 +29,7 @@ type invariantState struct {
 	residentRecords     map[string]residentRecord
 	uncheckedInputCount int
 	isResynchronizing   bool
+	wasWarm             bool
 	// idleTime is the time since the last write, and checkedIdleTime its value at the last check.
 	idleTime, checkedIdleTime time.Duration
 }
@@ -59,6 +60,9 @@ func (t *Term) checkWrittenRecords() {
 
 // checkQuiescence reconciles every object of an idle core, which must change no record. The interval doubles while it stays idle.
 func (t *Term) checkQuiescence() {
+	if t.wasWarm != t.Core.IsWarm() { // That changes the polled conditions without a write.
+		t.wasWarm, t.idleTime, t.checkedIdleTime = t.Core.IsWarm(), 0, 0
+	}
 	if t.idleTime += TickInterval; t.idleTime < quiescenceDelay+2*t.checkedIdleTime {
 		return
 	}

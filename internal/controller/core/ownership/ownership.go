@@ -192,6 +192,9 @@ func (s *state) chooseAction(h Host) Action {
 		return Ignore
 	case s.isOwner(h) && migration == nil && report.State == nodepb.CopyState_COPY_STATE_RUNNING && IsStopped(s.vm, h.GetHolder()):
 		return Stop
+	case !s.isOwner(h) && migration != nil && report.AttemptId == migration.Id && report.State == nodepb.CopyState_COPY_STATE_RUNNING && IsStopped(s.vm, h.GetHolder()):
+		// Restored records have an attempt that ended before a later boot. Its copy can neither arrive nor give a binding answer.
+		return Stop
 	case s.isOwner(h) || migration != nil && (report.AttemptId == migration.Id || h.Name == migration.Source && report.GrantNumber < migration.GrantNumber):
 		return Keep
 	case !HasRightToRun(report) && (s.isActive || report.AttemptId != s.start.GetTarget().GetAttemptId()):
