@@ -145,6 +145,7 @@ func newDiskRestoreCommand() *cobra.Command {
 			return NewUsageError(err)
 		}
 		defer source.File.Close()
+		source.Overlays = chain[1:]
 		for _, backup := range chain {
 			PrintProgress(command, "Verifying %s.", backup.Path)
 			if err := backup.Verify(ctx); err != nil {
@@ -155,7 +156,7 @@ func newDiskRestoreCommand() *cobra.Command {
 			return err
 		}
 		return copyDisk(command, client, name, "Restored", source, func(_ *apiv1.Disk, disk *image.Disk, progress *image.Progress) error {
-			err := restoreChain(ctx, disk, source, chain[1:], progress)
+			err := restoreChain(ctx, disk, source, progress)
 			if err != nil {
 				PrintProgress(command, "Disk %s is incomplete. Delete it, and restore it again.", name)
 			}
@@ -164,11 +165,11 @@ func newDiskRestoreCommand() *cobra.Command {
 	})
 }
 
-func restoreChain(ctx context.Context, disk *image.Disk, full *image.Source, overlays []*image.Backup, progress *image.Progress) error {
+func restoreChain(ctx context.Context, disk *image.Disk, full *image.Source, progress *image.Progress) error {
 	if err := disk.Import(full.File, full.SizeBytes, progress); err != nil {
 		return err
 	}
-	for _, overlay := range overlays {
+	for _, overlay := range full.Overlays {
 		if err := disk.ApplyOverlay(overlay, progress); err != nil {
 			return err
 		}

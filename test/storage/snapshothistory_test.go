@@ -131,7 +131,7 @@ func (s *snapshotTaker) readDisk(snapshotName, diskName string) (diskID uint64, 
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	if _, err = (&image.Backup{}).Export(source, file, &image.Progress{}); err == nil {
+	if _, err = (&image.Backup{Manifest: image.Manifest{SizeBytes: int64(grant.SizeBytes)}}).Export(source, file, &image.Progress{}); err == nil {
 		contents, err = os.ReadFile(file.Name())
 	}
 	return grant.DiskId, contents, err

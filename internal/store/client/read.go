@@ -122,11 +122,11 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 }
 
 // awaitThirdVoter follows a reply after which two voters have sent their payloads, and neither
-// is a source of the block at missingIndex. The block is lost if the third voter is unreachable and
-// abandoned. Only a voter with a corrupt copy reports an abandonment, so the read keeps asking one.
+// is a source of the block at missingIndex. The block is lost if the third voter is unreachable or
+// refuses requests, and is abandoned. Only a voter with a corrupt copy reports an abandonment, so the read keeps asking one.
 func (s *session) awaitThirdVoter(op *operation, reply *wire.Message, missingIndex int) {
 	third := &op.segment.members[(op.segment.dataSlots &^ op.dataAnswered).getFirst()]
-	if third.lane.state != linkUp && reply.Body.HasAbandonedIncarnation(third.incarnation) {
+	if (third.lane.state != linkUp || s.now < third.refusal.expiryTime) && reply.Body.HasAbandonedIncarnation(third.incarnation) {
 		s.reportDataLoss(op, missingIndex)
 		return
 	}

@@ -32,7 +32,7 @@ func newLoadGenerator(b *testing.B, directory *Directory) *loadGenerator {
 
 func (g *loadGenerator) writeBlocks(firstBlock uint64, blockCount uint32, writesPerCommit uint64) {
 	g.sequence++
-	write := Write{newVersion(1, g.sequence), firstBlock, blockCount, g.write.Data[:blockCount*pageBytes], g.write.Checksums[:blockCount], PurposeGuest, false, false}
+	write := Write{newVersion(1, g.sequence), firstBlock, blockCount, g.write.Data[:blockCount*pageBytes], g.write.Checksums[:blockCount], PurposeGuest, false, false, false}
 	_, err := g.engine.Write(testKey, write)
 	if err == nil && g.sequence%writesPerCommit == 0 {
 		if _, err = g.engine.Settle(testKey, write.Version); err == nil {

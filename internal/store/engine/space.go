@@ -12,6 +12,8 @@ import (
 // may reach. What lies above them is left to overwrites, to a host's recovery and
 // to compaction. See journal/decisions/store-space.md.
 const (
+	// bulkLimitPercent applies to blocks that an import or a clone adds, whatever it has estimated.
+	bulkLimitPercent = 80
 	// AllocationLimitPercent applies to blocks that a guest adds.
 	AllocationLimitPercent = 90
 	// RepairLimitPercent applies to blocks that repair adds. It is higher, so that a
@@ -42,6 +44,7 @@ var (
 	errRepairLimit     = fmt.Errorf("%w: repair adds no blocks above %d%% of the capacity", ErrFull, RepairLimitPercent)
 	errRecoveryLimit   = fmt.Errorf("%w: a recovery adds no blocks above %d%% of the capacity", ErrFull, recoveryLimitPercent)
 	errBacklogLimit    = fmt.Errorf("%w: unsettled writes and the reserve for their recovery stay below %d%% of the capacity", ErrFull, backlogLimitPercent)
+	errBulkLimit       = fmt.Errorf("%w: an import or a clone adds no blocks above %d%% of the capacity", ErrFull, bulkLimitPercent)
 	errAllocationLimit = fmt.Errorf("%w: a disk gets no new blocks above %d%% of the capacity", ErrFull, AllocationLimitPercent)
 )
 
@@ -135,8 +138,17 @@ func (s *segment) isExempt(version vdisk.Version) bool {
 	return version.Epoch < s.watermark.Epoch || version.Sequence <= s.watermark.Sequence+ExemptWriteCount
 }
 
+// exceedsBulkLimit also keeps the writes that stay unsettled behind a refused one from taking the guests' recovery reserve.
+func (e *Engine) exceedsBulkLimit(s *segment, write *Write) bool {
+	fits := e.isWithinLimit(len(write.Data), bulkLimitPercent) && (s.isExempt(write.Version) || e.hasRecoveryReserve(write, AllocationLimitPercent))
+	return !fits && e.index.countNewBlocks(s, write.getExtent()) > 0 && !e.index.isOffsetByDiscards(s, write)
+}
+
 // checkDataLimit returns an error that wraps ErrFull if a write with data must wait.
 func (e *Engine) checkDataLimit(s *segment, write *Write) error {
+	if write.IsBulk && write.Purpose == PurposeGuest && e.exceedsBulkLimit(s, write) {
+		return errBulkLimit
+	}
 	if write.Purpose == PurposeRecovery || e.hasRecoveryReserve(write, AllocationLimitPercent) {
 		return nil
 	}
@@ -187,7 +199,7 @@ func (e *Engine) checkZeroLimit(s *segment, write *Write) error {
 
 func (s *space) countRefusal(purpose Purpose, err error) {
 	switch {
-	case !errors.Is(err, ErrFull):
+	case !errors.Is(err, ErrFull), errors.Is(err, errBulkLimit): // The node is not full for guests.
 	case purpose == PurposeRepair:
 		s.refusedRepairCount++
 	default:

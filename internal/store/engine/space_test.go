@@ -173,3 +173,34 @@ func TestSlackEndsBeforeWritersWait(t *testing.T) {
 	runUntilIdle(t, e)
 	require.InDelta(t, 1, e.GetHeadroomRatio(), 0)
 }
+
+func TestBulkWritesLeaveGuestsTheirSpace(t *testing.T) {
+	const fileBytes, fileCount, writeBlockCount = 1 << 20, 40, 16
+	system := NewMemoryFileSystem()
+	system.SetCapacity(fileCount * fileBytes)
+	e := openEngine(t, system, fileBytes)
+	tryWrite := func(key SegmentKey, sequence uint64, isBulk bool) error {
+		runUntilIdle(t, e)
+		write := newWrite(key, Extent{newVersion(1, sequence), sequence * writeBlockCount, writeBlockCount, false})
+		write.IsBulk = isBulk
+		_, err := e.Write(key, write)
+		return err
+	}
+	// The writer keeps 100 writes in flight, so those after the first refused one stay unsettled.
+	var settledCount uint64
+	for sequence, refusedCount := uint64(1), 0; refusedCount < 100; sequence++ {
+		if err := tryWrite(testKey, sequence, true); err != nil {
+			require.ErrorIs(t, err, errBulkLimit)
+			refusedCount++
+		} else if refusedCount == 0 {
+			settledCount = sequence - min(sequence, 4)
+			settleSequence(t, e, settledCount)
+		}
+	}
+	statistics := e.GetStatistics()
+	require.InDelta(t, bulkLimitPercent, 100*float64(statistics.UsedBytes)/float64(statistics.CapacityBytes), 1)
+	require.Zero(t, statistics.RefusedWriteCount)
+	for sequence := range uint64(2 * ExemptWriteCount) {
+		require.NoError(t, tryWrite(SegmentKey{Disk: 99}, sequence+1, false))
+	}
+}

@@ -79,6 +79,8 @@ type Write struct {
 	// Checksums has one ComputeChecksum per block of Data. The engine verifies them.
 	Checksums []uint32
 	Purpose   Purpose
+	// IsBulk marks a write of an import or a clone, which leaves space to guests.
+	IsBulk bool
 	// IsLost, without Data, stores a version that reads as BlockCorrupt. It never
 	// replaces data of the same version, and such data replaces it.
 	IsLost bool

@@ -123,6 +123,8 @@ func watchQuorum(ctx context.Context, getStall func() (client.Stall, time.Durati
 		switch stall, duration := getStall(); {
 		case stall.Reason == client.StallDenied:
 			fail(fmt.Errorf("the store refuses the disk: %s", stall.Detail))
+		case duration >= quorumTimeout && stall.Reason == client.StallNoSpace:
+			fail(fmt.Errorf("the store nodes keep their remaining space for guests; delete this disk or other data, or add store nodes: %s", stall))
 		case duration >= quorumTimeout:
 			fail(fmt.Errorf("no store quorum has answered for %s: %s", quorumTimeout, stall))
 		}

@@ -23,7 +23,9 @@ var ErrUnsuitable = errors.New("cannot be imported")
 type Source struct {
 	File      *os.File
 	SizeBytes int64
-	version   contentsVersion
+	// Overlays are applied after the file by a restore. They count for its space.
+	Overlays []*Backup
+	version  contentsVersion
 	// isPrivate marks the unlinked result of a conversion, which nothing else can write.
 	isPrivate bool
 	// isBlockDevice marks a source whose page cache misses writes to its partitions, and those of other machines.

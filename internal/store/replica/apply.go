@@ -121,7 +121,7 @@ func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.M
 			write.Checksums[index] = reply.Blocks.Get(start + index).Checksum
 		}
 		if err := s.storeCopy(write, isSettled); err != nil {
-			if err = s.keepRefusedVersion(t, &write, isSettled, err); err != nil {
+			if err = s.keepRefusedVersion(t, &write, isSettled, err); err != nil && !t.deferSpaceError(err) {
 				return err
 			}
 			continue
@@ -132,6 +132,30 @@ func (s *segment) applyDataExtent(t *transfer, extent wire.Extent, reply *wire.M
 		}
 	}
 	return sourceErr
+}
+
+// deferSpaceError reports whether the transfer continues past a write that err has refused, since zero ranges
+// later in the segment may free the space. A pass that has freed none is repeated only once the peer has changed.
+func (t *transfer) deferSpaceError(err error) bool {
+	p, s := t.pair, t.pair.segment
+	if !errors.Is(err, engine.ErrFull) || len(t.unreadableChunks) > 0 || s.verification.isAwaited && !s.isVerified() || p.fruitlessWatermark == s.watermark {
+		return false
+	}
+	if t.spaceError == nil {
+		t.spaceError, t.refusalLiveBytes = err, s.node.engine.GetLiveBytes(s.key)
+	}
+	return true
+}
+
+// failForSpace ends a pass in which deferSpaceError has skipped writes.
+func (t *transfer) failForSpace() error {
+	p, s := t.pair, t.pair.segment
+	if s.node.engine.GetLiveBytes(s.key) < t.refusalLiveBytes {
+		p.failureCount = 0
+	} else {
+		p.fruitlessWatermark = s.watermark
+	}
+	return t.spaceError
 }
 
 func (s *segment) storeCopy(write engine.Write, isSettled bool) error {

@@ -76,7 +76,7 @@ func (h *handler) serveHostRequest(request *wire.Message, s *segment, grant *vdi
 		h.addVote(request, s, status, s.statePosition).Body = &wire.Body{State: s.getState()}
 	case request.Kind.IsData():
 		run := h.takeRun(s)
-		h.storeWrites(run, s)
+		h.storeWrites(run, s, grant)
 		h.beginReads(run, s)
 	case request.Kind == wire.KindCollect:
 		s.fillCollectReply(h.addVote(request, s, status, s.position), request)

@@ -45,6 +45,8 @@ type pair struct {
 	abortCount int
 	// isOutOfSpace is true if this node had no space for the latest transfer.
 	isOutOfSpace bool
+	// fruitlessWatermark is the replica's at the end of the last pass that lacked space and freed none.
+	fruitlessWatermark vdisk.Version
 	// pulledChunks has the unreadable chunks that the replica has pulled from the peer in full.
 	pulledChunks map[engine.UnreadableChunk]bool
 	// peerSeal is the highest seal that the peer has reported as a voting member.
@@ -76,6 +78,9 @@ type transfer struct {
 	refusalStage refusalStage
 	// hasRefusedVersion is true if it has skipped a block that has an offer of the peer in refusedVersions.
 	hasRefusedVersion bool
+	// spaceError is the first refusal that the transfer has continued past, and refusalLiveBytes the replica's data then.
+	spaceError       error
+	refusalLiveBytes uint64
 	// lackingBlockCount becomes that of a voterSearch.
 	lackingBlockCount int
 	// neededVersions have yet to be requested from a former replica.
@@ -266,6 +271,9 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	t.steps = slices.Insert(t.steps, 0, next...)
 	if t.advanceLayer(); !t.isDone() {
 		return nil
+	}
+	if t.spaceError != nil {
+		return t.failForSpace()
 	}
 	if s.lag.finishTransfer(t.missCount, t.watermark); len(s.listUnreadableChunks()) > 0 {
 		s.lag.markBehind()

@@ -14,10 +14,10 @@ type writeBatch struct {
 	checksums []uint32
 }
 
-func (b *writeBatch) addRequest(request *wire.Message) {
+func (b *writeBatch) addRequest(request *wire.Message, isBulk bool) {
 	write := engine.Write{
 		Version:    vdisk.Version{Epoch: request.Epoch, Sequence: request.Sequence},
-		FirstBlock: request.FirstBlock, BlockCount: request.BlockCount,
+		FirstBlock: request.FirstBlock, BlockCount: request.BlockCount, IsBulk: isBulk,
 		IsLost: request.Kind == wire.KindZero && request.Flags&wire.FlagLost != 0,
 	}
 	if request.Flags&wire.FlagRecovery != 0 {
@@ -41,12 +41,12 @@ func (b *writeBatch) reset() {
 
 // storeWrites stores the writes of an admitted run and adds their replies. A write
 // that fails does not affect the others.
-func (h *handler) storeWrites(run []wire.Message, s *segment) {
+func (h *handler) storeWrites(run []wire.Message, s *segment, grant *vdisk.Grant) {
 	batch := &h.writeBatch
 	defer batch.reset()
 	for index := range run {
 		if run[index].Kind.IsWrite() {
-			batch.addRequest(&run[index])
+			batch.addRequest(&run[index], grant.IsForOperator())
 		}
 	}
 	for next := 0; next < len(batch.writes); {

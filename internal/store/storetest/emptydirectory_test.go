@@ -1,7 +1,6 @@
 package storetest_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/testing/knownissue"
+	"drainless/internal/store/client"
 )
 
 func TestRecoveryWaitsWhileAFormerVoterRunsOnAnEmptyDirectory(t *testing.T) {
@@ -47,9 +46,6 @@ func TestAbandoningAVoterThatRunsWithoutItsMountFailsTheReadOfADamagedBlock(t *t
 			f.Nodes[0].ReleaseOwner(&nodepb.OwnerRelease{DiskId: uint64(f.disk.ID), AbandonedIncarnations: []uint64{incarnation}})
 		})
 	}
-	var violation error
-	if !f.RunUntil(scriptTimeout, func() bool { return f.finished[read] }) {
-		violation = errors.New("the read is pending although the voter is abandoned")
-	}
-	knownissue.ExpectFailure(t, "abandon-of-unmounted-node-keeps-waiting", violation)
+	f.waitUntil(func() bool { return f.finished[read] })
+	require.ErrorIs(t, read.Err, client.ErrDataLoss)
 }

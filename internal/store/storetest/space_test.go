@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/engine"
 	"drainless/internal/store/storetest"
 )
 
@@ -36,4 +37,28 @@ func TestDiscardFreesSpaceBehindARefusedWriteButLiftsNoLimit(t *testing.T) {
 	f.waitFor(refused)
 	f.waitUntil(func() bool { return f.Nodes[0].Engine.GetStatistics().UsedBytes < full.UsedBytes-200*vdisk.BlockBytes })
 	f.requireEveryPairReads(o, refused.FirstBlock, 1)
+}
+
+func TestCatchUpReachesTheDiscardsBehindTheWritesThatDoNotFit(t *testing.T) {
+	const dataBlockCount, writeBlocks = 3 * engine.ChunkBlocks, 128
+	f := newCustomFixture(t, storetest.Config{FileBytes: 256 << 10}, 4*dataBlockCount, 4*dataBlockCount)
+	for _, node := range f.Nodes {
+		node.FileSystem.SetCapacity(dataBlockCount * vdisk.BlockBytes * 3 / 2)
+	}
+	o := f.coldStart("a")
+	fillRange := func(firstBlock uint64) {
+		for block := firstBlock; block < firstBlock+dataBlockCount; block += writeBlocks {
+			f.waitFor(f.submit(o, newWrite(block, writeBlocks, 1)))
+		}
+		f.RunFor(quietPeriod)
+	}
+	fillRange(3 * dataBlockCount)
+	f.Nodes[2].Crash()
+	f.waitFor(f.submit(o, newWrite(3*dataBlockCount, dataBlockCount, 0)))
+	f.RunFor(quietPeriod)
+	fillRange(0)
+	f.Nodes[2].Start()
+	f.RunFor(quietPeriod)
+	f.waitUntil(func() bool { return !f.getReport(2).IsBehind })
+	require.Equal(t, value(1), f.getStored(2, dataBlockCount-1))
 }

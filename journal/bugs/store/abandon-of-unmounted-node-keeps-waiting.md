@@ -6,6 +6,6 @@
 
 **Cause.** The host accepts an abandonment only while it has no link to the voter (`awaitThirdVoter`). This node keeps the link up, and refuses each request.
 
-**Open.** No fix was tried. Stopping the node ends the wait.
+**Fix.** A voter that has just refused a request counts like one without a link. It costs nothing.
 
-**Test.** `TestAbandoningAVoterThatRunsWithoutItsMountFailsTheReadOfADamagedBlock`, an expected failure.
+**Test.** `TestAbandoningAVoterThatRunsWithoutItsMountFailsTheReadOfADamagedBlock`.

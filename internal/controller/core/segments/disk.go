@@ -9,6 +9,7 @@ import (
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -26,6 +27,8 @@ type Disk struct {
 	finalPositions finalPositions
 	// importBytes is what a running import has reserved on each store.
 	importBytes map[*Store]int64
+	// segmentsWithCuts has a bit for each segment whose latest report of snapshots lists any.
+	segmentsWithCuts uint64
 	// tombstoneIncarnations are those of the stores that have reported the disk as deleted in this term.
 	tombstoneIncarnations map[uint64]bool
 }
@@ -142,14 +145,21 @@ func (d *Disk) BeginImport(dataBytes uint64) error {
 		for _, r := range g.getVoters() {
 			stores = append(stores, r.store)
 			segmentBytes[r.store] += d.getSegmentBytes()
-			liveBytes[r.store] += segmentID{d, uint32(index)}.getLiveBytes()
+			// An overwrite frees nothing that a snapshot has, which may be all of the data.
+			if d.segmentsWithCuts>>index&1 == 0 {
+				liveBytes[r.store] += segmentID{d, uint32(index)}.getLiveBytes()
+			}
 		}
 	}
 	for _, s := range stores {
 		addedBytes[s] = max(min(segmentBytes[s], int64(dataBytes))-liveBytes[s], 0)
 		// The stores report a replica's size only to within an eighth.
 		if addedBytes[s] > liveBytes[s]/8 && !s.hasSpace(addedBytes[s], newDiskShare) {
-			return fmt.Errorf("up to %d more bytes of disk %q would fill store node %s above %.0f%%", addedBytes[s], d.Name, s.Name, 100*newDiskShare)
+			err := fmt.Errorf("up to %d more bytes of disk %q would fill store node %s above %.0f%%", addedBytes[s], d.Name, s.Name, 100*newDiskShare)
+			if d.segmentsWithCuts != 0 {
+				err = fmt.Errorf("%w; its snapshots keep its current data until they are deleted", err)
+			}
+			return err
 		}
 	}
 	d.importBytes = addedBytes
@@ -157,6 +167,14 @@ func (d *Disk) BeginImport(dataBytes uint64) error {
 		s.reservedBytes += byteCount
 	}
 	return nil
+}
+
+func (m *Manager) applySnapshotReport(report *nodepb.SnapshotReport) {
+	if d := m.disks[report.DiskId]; d != nil {
+		if d.segmentsWithCuts &^= 1 << report.Index; len(report.Snapshots) > 0 {
+			d.segmentsWithCuts |= 1 << report.Index
+		}
+	}
 }
 
 // EndImport releases what BeginImport has reserved.

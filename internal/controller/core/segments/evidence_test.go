@@ -148,3 +148,34 @@ func TestMovesThatWaitForAHostTakeNoRebuildSlots(t *testing.T) {
 	c.Sleep(coretest.StoreDeadAfter + time.Minute)
 	require.EqualValues(t, vmCount, c.Term.Core.GetClusterStatus().DegradedSegmentCount)
 }
+
+func TestImportOverASnapshotNeedsSpaceForAllOfItsData(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	for _, s := range c.Stores {
+		s.ReplicaBytes, s.Health.CapacityBytes = 64*coretest.Mebibyte, 128*coretest.Mebibyte
+	}
+	c.CreateDisks(1)
+	for _, snapshots := range [][]*nodepb.SnapshotSpace{{{Id: 1}}, nil} {
+		c.Stores[0].Health.Snapshots = []*nodepb.SnapshotReport{{DiskId: c.GetDisk("disk-0").Id, Snapshots: snapshots}}
+		c.Sleep(2 * time.Second)
+		renewal := coretest.NewImportRenewal(c.GrantDisk("disk-0"))
+		if snapshots != nil {
+			coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RenewDiskGrant), renewal, codes.ResourceExhausted, "its snapshots")
+			c.Sleep(time.Minute)
+		} else {
+			coretest.MustCall(c, coretest.AsQuery((*core.Core).RenewDiskGrant), renewal)
+		}
+	}
+}
+
+func TestSegmentWhoseSnapshotsExceedItsSizeIsNotMovedBackAndForth(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	c.AddStores(1)
+	for _, s := range c.Stores {
+		s.ReplicaBytes, s.Health.CapacityBytes = 2000*coretest.Mebibyte, 4000*coretest.Mebibyte
+		c.DisconnectStore(s)
+	}
+	c.Sleep(2 * time.Minute)
+	require.EqualValues(t, 1, c.GetSegment("disk-0").Version)
+}

@@ -105,7 +105,10 @@ func (m *Manager) findRebalanceMove(target *Store, sources []*Store, meanShare f
 	for index := range sample {
 		sample[index] = sources[m.config.Random.IntN(len(sources))]
 	}
-	sample = slices.DeleteFunc(sample, func(s *Store) bool { return s.getPlannedShare(0) < meanShare })
+	sample = slices.DeleteFunc(sample, func(s *Store) bool {
+		// With three failure domains, only the target's own has sources, and it may be emptier than the cell.
+		return s.getPlannedShare(0) < meanShare && (s == target || !s.sharesDomain(target))
+	})
 	slices.SortStableFunc(sample, func(a, b *Store) int { return cmp.Compare(b.getPlannedShare(0), a.getPlannedShare(0)) })
 	for _, source := range slices.Compact(sample) {
 		if id, slot = m.findMovableSegment(source, target, nil); id.disk != nil {

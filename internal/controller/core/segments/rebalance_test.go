@@ -1,6 +1,7 @@
 package segments_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -104,4 +105,20 @@ func TestReplacedVoterMayNotStopBeforeAQuorumHasItsSuccessor(t *testing.T) {
 	require.ErrorContains(t, err, "until two running voters have the configuration that replaces it")
 	c.WaitForRemoval("store-0")
 	coretest.MustCall(c, (*core.Core).SetStoreMaintenance, request)
+}
+
+func TestNewStoreGetsItsShareOfOneOfThreeFailureDomains(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 0)
+	addStore := func(rackIndex int) {
+		c.Stores = append(c.Stores, c.World.AddStore(fmt.Sprint("store-", len(c.Stores)), fmt.Sprint("rack-", rackIndex)))
+		c.Sleep(time.Second)
+		setSizes(c.Stores...)
+	}
+	for index := range 12 {
+		addStore(index % 3)
+	}
+	c.CreateDisks(100)
+	addStore(0)
+	c.Sleep(5 * time.Minute)
+	require.InDelta(t, 100/5, c.Stores[12].GetReplicaCount(), 1)
 }

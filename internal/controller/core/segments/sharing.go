@@ -228,8 +228,9 @@ func (id segmentID) getLiveBytes() int64 {
 	return id.limitLiveBytes(id.findHelloSize())
 }
 
+// limitLiveBytes allows for the segment's data in each snapshot, and once more in unsettled writes.
 func (id segmentID) limitLiveBytes(reportedBytes uint64) int64 {
-	return int64(min(reportedBytes, 2*uint64(id.disk.getSegmentBytes())))
+	return int64(min(reportedBytes, (vdisk.MaxSnapshotCount+2)*uint64(id.disk.getSegmentBytes())))
 }
 
 func (id segmentID) setLiveBytes(reportedBytes uint64) {

@@ -213,6 +213,9 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 	if m.getTimeSince(s.positionSaveTime) >= positionSaveInterval {
 		m.saveChangedPosition(s)
 	}
+	for _, report := range heartbeat.Snapshots {
+		m.applySnapshotReport(report)
+	}
 	m.setHeartbeat(s, &nodepb.StoreHeartbeat{
 		CapacityBytes: heartbeat.CapacityBytes, UsedBytes: heartbeat.UsedBytes, LiveBytes: heartbeat.LiveBytes,
 		StaleWriteCount: heartbeat.StaleWriteCount, RepairedBlockCount: heartbeat.RepairedBlockCount,

@@ -57,7 +57,7 @@ func (m *Manager) CloneDisk(request *apiv1.CloneDiskRequest) (apicall.Query[*api
 		if err != nil {
 			return 0, err
 		}
-		d, err := m.config.AddIncompleteDisk(request.Name, saved.SizeBytes, m.estimateDataBytes(saved.Id))
+		d, err := m.config.AddIncompleteDisk(request.Name, saved.SizeBytes, m.estimateDataBytes(s, saved))
 		if err != nil {
 			return 0, err
 		}
@@ -82,16 +82,22 @@ func (m *Manager) isCloneSource(s *snapshot) bool {
 	return false
 }
 
-// estimateDataBytes takes the data of the disk for that of its snapshot.
-func (m *Manager) estimateDataBytes(diskID uint64) (dataBytes uint64) {
+// estimateDataBytes returns an upper bound of the data of one disk of s: what its replicas store, less what only other snapshots have.
+func (m *Manager) estimateDataBytes(s *snapshot, saved *record.SnapshotDisk) (dataBytes uint64) {
 	var segmentBytes [vdisk.MaxSegmentCount]uint64
-	for key, report := range m.reports[diskID] {
-		segmentBytes[key.index] = max(segmentBytes[key.index], report.CurrentBytes)
+	for key, report := range m.reports[saved.Id] {
+		retainedBytes := report.RetainedBytes
+		for _, other := range report.Snapshots {
+			if other.Id != s.CutId {
+				retainedBytes -= min(retainedBytes, other.ExclusiveBytes)
+			}
+		}
+		segmentBytes[key.index] = max(segmentBytes[key.index], report.CurrentBytes+retainedBytes)
 	}
 	for _, sizeBytes := range segmentBytes {
 		dataBytes += sizeBytes
 	}
-	return dataBytes
+	return min(dataBytes, saved.SizeBytes)
 }
 
 // GetDiskClone implements the operator API.
@@ -216,7 +222,7 @@ func (m *Manager) startCopy(c *clone, d *segments.Disk) error {
 	if err != nil {
 		return err
 	}
-	dataBytes := uint64(float64(m.estimateDataBytes(c.SourceDiskId)) * (1 - float64(min(c.doneBytes, d.SizeBytes))/float64(d.SizeBytes)))
+	dataBytes := m.estimateDataBytes(c.source, c.getSourceDisk()) // BeginImport subtracts what has been copied.
 	if _, err := m.config.Grants.RenewDiskGrant(&apiv1.RenewDiskGrantRequest{DiskId: d.Id, GrantNumber: c.GrantNumber, ImportDataBytes: &dataBytes}); err != nil {
 		return err
 	}
