@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -199,6 +200,9 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 	missing, err := c.verifyDisks(placeholder, h, spec, assignment.GetDisks())
 	if err = cmp.Or(err, c.config.ValidateSpec(spec), validateSettings(settings)); err != nil {
 		return err
+	}
+	if !c.ensureProofOfRelease(placeholder, h, assignment) {
+		return errors.New("another host may still run it, and no replica has the fence of this copy")
 	}
 	testhook.MarkBranch("controller.adopted_vm")
 	if _, isTaken := c.vmsByName.Get(spec.Name); isTaken {

@@ -38,7 +38,8 @@ func (c *Core) reconcileOwnership(v *vm) {
 	decision := ownership.Decide(v.Vm, v.attempt.GetRecord(), facts)
 	for index, h := range hosts {
 		if decision.Copies[index].Claim == ownership.UnprovenClaim {
-			facts[index].HasSignedGrants = c.verifyGrants(v, h, c.ensureDescription(v, h))
+			reply := c.ensureDescription(v, h)
+			facts[index].HasSignedGrants = c.verifyGrants(v, h, reply) && c.ensureProofOfRelease(v, h, reply.Assignment)
 			decision = ownership.Decide(v.Vm, v.attempt.GetRecord(), facts)
 		}
 	}

@@ -27,8 +27,10 @@ func TestUnrecordedCopyBecomesTheOwnerOnlyWithSignedGrants(t *testing.T) {
 		changeLastGrant                 func(*vdisk.Grant)
 		omittedGrantCount               int
 		hasInvalidSignature, isAccepted bool
+		isOwnerRunning                  bool
 	}{
 		"valid grants":      {isAccepted: true},
+		"a running owner":   {isOwnerRunning: true},
 		"invalid signature": {hasInvalidSignature: true},
 		"no grant":          {omittedGrantCount: 2},
 		"one of two grants": {omittedGrantCount: 1},
@@ -41,7 +43,11 @@ func TestUnrecordedCopyBecomesTheOwnerOnlyWithSignedGrants(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const ownerSession, reporterSession = 1, 2
 			leader := coretest.LoadLeader(t, func(_, _ []byte) bool { return !test.hasInvalidSignature }, c.DecodeRecords())
-			leader.ConnectAndDescribe("host-0", ownerSession, coretest.NewRunningHello(spec.Id, vdisk.Grant{Number: 1, BootID: c.Hosts[0].GetBootID()}))
+			ownerHello := coretest.NewRunningHello(spec.Id, vdisk.Grant{Number: 1, BootID: c.Hosts[0].GetBootID()})
+			if !test.isOwnerRunning {
+				ownerHello.Copies[0].State = nodepb.CopyState_COPY_STATE_RELEASED
+			}
+			leader.ConnectAndDescribe("host-0", ownerSession, ownerHello)
 			var grants []vdisk.Grant
 			for _, diskSpec := range spec.Disks {
 				grants = append(grants, vdisk.Grant{Disk: vdisk.ID(diskSpec.Id), Number: 5, Host: "reporter", BootID: 1, Attempt: 50})
@@ -52,7 +58,9 @@ func TestUnrecordedCopyBecomesTheOwnerOnlyWithSignedGrants(t *testing.T) {
 			leader.ConnectAndDescribe("reporter", reporterSession, coretest.NewRunningHello(spec.Id, grants[0]), grants[:len(grants)-test.omittedGrantCount]...)
 			if test.isAccepted {
 				require.Equal(t, "reporter", leader.GetVM(t).Host)
-				require.NotNil(t, leader.Sink.Commands[ownerSession][0].GetStop())
+				leader.SetTime(time.Unix(60, 0))
+				leader.Settle()
+				require.True(t, leader.Sink.Commands[ownerSession][0].GetRevoke().GetDiscardReleased())
 			} else {
 				require.Equal(t, "host-0", leader.GetVM(t).Host)
 				require.Empty(t, leader.Sink.Commands[ownerSession])
@@ -187,6 +195,7 @@ func TestCorrectedOwnerKeepsItsUEFIVariables(t *testing.T) {
 	grant := vdisk.Grant{Disk: vdisk.ID(spec.Disks[0].Id), Number: 2, Host: "host-1", BootID: c.Hosts[1].GetBootID(), Attempt: 7}
 	hello := coretest.NewRunningHello(spec.Id, grant)
 	hello.Copies[0].UefiVariables = []byte("variables")
+	leader.ConnectAndDescribe("host-0", 2, &nodepb.HostHello{BootId: c.Hosts[0].GetBootID()})
 	leader.ConnectAndDescribe("host-1", 1, hello, grant)
 	require.Equal(t, "host-1", leader.GetVM(t).Host)
 	var saved []string

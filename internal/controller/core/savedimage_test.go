@@ -196,7 +196,6 @@ func (f *domainFixture) rebootHost(h *domainHost) {
 // migrateDomain calls onTransfer once the source has begun, and returns whether the guest has moved.
 func (f *domainFixture) migrateDomain(destination *domainHost, onTransfer func()) (hasMoved bool) {
 	destination.LaunchError = nil
-	defer func() { destination.LaunchError = errNoHook }()
 	f.WaitUntil("no earlier move is pending", func() bool {
 		_, err := coretest.Call(f.Cluster, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Destination: destination.Name})
 		return err == nil || f.isCopyRunning(destination)
@@ -204,6 +203,8 @@ func (f *domainFixture) migrateDomain(destination *domainHost, onTransfer func()
 	f.WaitUntil("the destination has a copy", func() bool { return destination.GetAssignment(f.vm.Spec.Id) != nil })
 	onTransfer()
 	f.Sleep(time.Second)
+	destination.LaunchError = errNoHook
+	f.Sleep(200 * time.Millisecond) // An attempt that has launched its copy still ends.
 	if hasMoved = f.isCopyRunning(destination); hasMoved {
 		f.runningHost, f.writeCount = destination, f.writeCount+1
 	}

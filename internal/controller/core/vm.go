@@ -55,6 +55,8 @@ type vm struct {
 	// claims and surveyedSessions are about the hosts that report it and are not bound to it.
 	claims           map[*host]claim
 	surveyedSessions map[*host]Session
+	// claimSurvey is nil until a claim is contested.
+	claimSurvey *claimSurvey
 	// alarm queues it, and retryTime is the end of its backoff.
 	alarm     timers.Alarm
 	retryTime time.Time
