@@ -40,7 +40,7 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 }
 
 func runRollingUpgrade(t *testing.T, steps []string) {
-	release, current := clustertest.BuildRelease(t), cluster.Program{Binary: clustertest.Build(t)}
+	release, current := clustertest.BuildLatestRelease(t), cluster.Program{Binary: clustertest.Build(t)}
 	historyDirectory, imagePath := t.TempDir(), filepath.Join(t.TempDir(), "image")
 	c := startCluster(t, func(config *cluster.Config) {
 		config.Size = cluster.Size{HostCount: 2, StoreCount: 3, ControllerCount: 3}

@@ -1,6 +1,6 @@
 //go:build testhooks
 
-// Package upgrade tests clusters whose nodes have different features or releases. test/qemu upgrades Linux guests from clustertest.ReleaseCommit.
+// Package upgrade tests clusters whose nodes have different features or releases. test/qemu upgrades Linux guests from clustertest.LatestReleaseCommit.
 package upgrade
 
 import (

@@ -45,7 +45,7 @@ func (c *mixedCluster) waitForOutput(expected string, arguments ...string) {
 func TestBackupOfEachReleaseIsRestored(t *testing.T) {
 	buildCurrent := func(t testing.TB) cluster.Program { return cluster.Program{Binary: clustertest.Build(t)} }
 	for name, buildRelease := range map[string]func(testing.TB) cluster.Program{
-		clustertest.ReleaseCommit: clustertest.BuildRelease, "current": buildCurrent,
+		clustertest.ReleaseCommit: clustertest.BuildRelease, clustertest.LatestReleaseCommit: clustertest.BuildLatestRelease, "current": buildCurrent,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

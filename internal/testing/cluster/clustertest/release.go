@@ -8,12 +8,20 @@ import (
 	"drainless/internal/testing/cluster"
 )
 
-// The commits of the latest release, from which a running cluster upgrades, of the one before, whose nodes are refused, and of the first.
+// The commits of the latest release, from which a running cluster upgrades, of the oldest whose nodes are
+// accepted, of the one before, whose nodes are refused, and of the first.
 const (
+	LatestReleaseCommit  = "49cfade5"
 	ReleaseCommit        = "e5a5bb6"
 	RefusedReleaseCommit = "1396873"
 	FirstReleaseCommit   = "58714f6"
 )
+
+// BuildLatestRelease builds LatestReleaseCommit.
+func BuildLatestRelease(t testing.TB) cluster.Program {
+	t.Helper()
+	return cluster.Program{Binary: buildExecutables(t, LatestReleaseCommit)}
+}
 
 // BuildRelease builds ReleaseCommit.
 func BuildRelease(t testing.TB) cluster.Program {
