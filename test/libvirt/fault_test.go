@@ -45,10 +45,13 @@ func (f faultCase) String() string {
 	return strings.Join(strings.Fields(fmt.Sprintln(f.action, f.side, f.target, "in", f.phase)), "-")
 }
 
+func (f faultCase) isKill() bool { return strings.HasPrefix(f.action, "kill") }
+
 // shortCases are in the two sequences of the short form.
 var shortCases = [][]faultCase{
 	{{"cut", "", "connection", fault.PhasePaused}, {"kill", "destination", "libvirtd", fault.PhasePaused}, {"freeze", "destination", "agent", fault.PhasePaused}},
-	{{"kill", "source", "agent", fault.PhaseCommit}, {"kill", "destination", "qemu", fault.PhasePaused}, {"kill", "", "client", phaseCopy}},
+	{{"kill", "source", "agent", fault.PhaseCommit}, {"kill", "destination", "qemu", fault.PhasePaused}, {"kill", "", "client", phaseCopy},
+		{"kill-racing-commit", "destination", "qemu", fault.PhasePaused}},
 }
 
 // listSequences returns one sequence for each target.
@@ -71,6 +74,11 @@ func listSequences() (sequences [][]faultCase) {
 		}
 		addSequence(side, "host", "cut")
 	}
+	var races []faultCase
+	for _, target := range []string{"libvirtd", "qemu", "agent", "lease-server"} {
+		races = append(races, faultCase{"kill-racing-commit", "destination", target, fault.PhasePaused})
+	}
+	sequences = append(sequences, races)
 	addSequence("", "client", "kill", "freeze")
 	addSequence("", "connection", "cut", "cut-peer-to-peer")
 	return sequences
@@ -209,9 +217,9 @@ func (d *domain) injectFault(f faultCase, h *host, client *exec.Cmd, proxy *tcpp
 			}
 		}
 	}
-	if f.action == "kill" {
-		if kill(); f.side == "destination" && f.phase == fault.PhasePaused {
-			time.Sleep(noticeDelay) // A Commit before the agent has noticed the kill is the case of the next phase.
+	if f.isKill() {
+		if kill(); f.side == "destination" && f.phase == fault.PhasePaused && f.action == "kill" {
+			time.Sleep(noticeDelay) // In "kill-racing-commit", the agent may not have noticed the kill at the Commit.
 		}
 		return restart
 	}
@@ -221,9 +229,9 @@ func (d *domain) injectFault(f faultCase, h *host, client *exec.Cmd, proxy *tcpp
 
 // waitForOutcome requires that the guest runs again by itself, unless the fault has ended a QEMU that had, or may have had, the only current memory.
 func (d *domain) waitForOutcome(f faultCase) (outcome string) {
-	isAfterCommit := f.phase == fault.PhaseCommit || f.phase == fault.PhaseReplay
-	mayLoseGuest := f.action == "kill" && f.target == "qemu" && (f.side == "source" || isAfterCommit)
-	mayStayPaused := f.action == "kill" && f.side == "destination" && isAfterCommit
+	isAfterCommit := f.phase == fault.PhaseCommit || f.phase == fault.PhaseReplay || f.action == "kill-racing-commit"
+	mayLoseGuest := f.isKill() && f.target == "qemu" && (f.side == "source" || isAfterCommit)
+	mayStayPaused := f.isKill() && f.side == "destination" && isAfterCommit
 	d.WaitUntil(f.String()+" has an outcome", func() bool {
 		vm, processes, migrations := d.GetVM(d.name), d.observer.listProcesses(d.name), d.listMigrations(d.name)
 		switch {

@@ -3,9 +3,11 @@
 package libvirt
 
 import (
+	"flag"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -19,6 +21,8 @@ import (
 )
 
 // A step is a type of vhost-user message that an agent has read, or a call from libvirt before or after its effect.
+
+var stepFilter = flag.String("step", "", "inject faults only at the steps whose names contain this text")
 
 // stepInjector holds the agent of one host at the first occurrence of one step.
 type stepInjector struct {
@@ -84,7 +88,7 @@ type stepOperation struct {
 
 func (d *domain) tryCommand(arguments ...string) {
 	if output, err := d.host.tryVirsh(arguments...); err != nil {
-		d.T.Logf("virsh %s has failed: %.200q", arguments[0], output)
+		d.T.Logf("virsh %s has failed: %q", arguments[0], output[max(0, len(output)-200):])
 	}
 }
 
@@ -161,6 +165,7 @@ func (c *testCluster) runStepFaults(operation stepOperation, inject func(*domain
 		return seenSteps, wasReached
 	}
 	steps, _ := runOnce("")
+	steps = slices.DeleteFunc(steps, func(step string) bool { return !strings.Contains(step, *stepFilter) })
 	reachedCount := 0
 	for _, step := range steps {
 		c.T.Log(step)

@@ -3,18 +3,17 @@ package libvirt
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"drainless/internal/platform/atomicfile"
 	"drainless/internal/vmm/libvirt/domainxml"
+	"drainless/internal/vmm/libvirt/hostapi"
 )
 
 // announcement is from the hook "migrate" or "restore", which precedes "prepare". If libvirt fails between the
 // two, or migrates only a definition, it is taken for the next start. checkProcess refuses a wrong guess.
-// It is in a file until "prepare" has its answer, since that hook repeats its call to the next agent.
+// It is in a file that the hook "prepare" removes once it has its answer, since it repeats its call to the next agent.
 type announcement struct {
 	IsIncoming bool
 	ImageID    uint64
@@ -22,7 +21,7 @@ type announcement struct {
 }
 
 func (d *Driver) getAnnouncementPath(vmID uint64) string {
-	return filepath.Join(d.announcementDirectory, fmt.Sprintf("announcement-%016x", vmID))
+	return hostapi.GetAnnouncementPath(d.announcementDirectory, vmID)
 }
 
 func (d *Driver) announceStart(domain *domainxml.Domain, isIncoming bool) error {

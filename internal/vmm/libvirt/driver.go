@@ -19,7 +19,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -49,8 +48,10 @@ type Driver struct {
 	config                Config
 	announcementDirectory string
 	images                imageStore
-	// probedDaemonPID is the latest libvirtd that is known to call the hook.
-	probedDaemonPID atomic.Int64
+
+	// probeMutex guards probedDaemonPID, the latest libvirtd that is known to call the hook.
+	probeMutex      sync.Mutex
+	probedDaemonPID int
 
 	// mutex guards the maps, and the fields of every instance that change.
 	mutex sync.Mutex

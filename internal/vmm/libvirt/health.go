@@ -22,13 +22,15 @@ func (d *Driver) CheckHealth(ctx context.Context) error {
 		return err
 	}
 	// The probe reaches the operator's own hooks too, so each libvirtd gets one.
-	daemonPID := int64(process.ReadLivePID(daemon.PIDPath))
-	if daemonPID != 0 && d.probedDaemonPID.Load() == daemonPID {
+	d.probeMutex.Lock()
+	defer d.probeMutex.Unlock()
+	daemonPID := process.ReadLivePID(daemon.PIDPath)
+	if daemonPID != 0 && d.probedDaemonPID == daemonPID {
 		return nil
 	}
-	err := daemon.CheckHook(ctx)
+	err := daemon.CheckHook(ctx, "agent")
 	if err == nil {
-		d.probedDaemonPID.Store(daemonPID)
+		d.probedDaemonPID = daemonPID
 	}
 	return err
 }

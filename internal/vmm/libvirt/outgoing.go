@@ -256,7 +256,9 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, _ vmm.Migrati
 		if err = i.checkSender(); err == nil {
 			err = i.saved.Gate.CloseForHandoff()
 		}
-		i.isHandedOver, i.mayBePaused = err == nil, true
+		if i.isHandedOver, i.mayBePaused = err == nil, true; i.isHandedOver {
+			i.beginPause()
+		}
 	})
 	if err != nil {
 		return attributeToNeitherHost(err)

@@ -70,7 +70,9 @@ func (i *instance) isReadyForSave() bool {
 
 // beginPause needs the mutex.
 func (i *instance) beginPause() {
-	if i.holder != nil {
+	if i.holder != nil && i.isHandedOver {
+		i.holder.HandOver()
+	} else if i.holder != nil {
 		i.holder.Pause()
 	}
 }

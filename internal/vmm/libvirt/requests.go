@@ -164,11 +164,14 @@ func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err
 		case i.pid == 0:
 			err = errors.New("libvirt has not registered the domain with the lease server, so it could run on two hosts; run 'drainless libvirt check'")
 		default:
+			if err = i.checkProcess(); err != nil {
+				return // The guest never runs, so the VM's image stays current.
+			}
 			wasLaunching, i.saved.IsLaunching = i.saved.IsLaunching, false
 			if i.saved.Taps = domain.ListTaps(); !i.saved.Gate.HasGranted {
 				i.saved.ImageID = i.saved.RestoredImageID // The monitor could boot this paused guest without a lease.
 			}
-			onTaps, err = i.onTaps, cmp.Or(i.checkProcess(), i.saveState())
+			onTaps, err = i.onTaps, i.saveState()
 		}
 	})
 	if err != nil {

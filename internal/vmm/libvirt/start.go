@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"github.com/google/uuid"
@@ -44,7 +43,6 @@ func (d *Driver) HandleAnswer(answer *nodepb.DomainAnswer) {
 func (d *Driver) prepareDomain(ctx context.Context, domain *domainxml.Domain) error {
 	start := &pendingStart{request: &nodepb.DomainRequest{RequestId: max(1, rand.Uint64()), VmId: domain.VMID, StoredImage: d.images.loadImage(domain.VMID)}}
 	announced := d.loadAnnouncement(domain.VMID)
-	defer os.Remove(d.getAnnouncementPath(domain.VMID)) // A boot has none.
 	var err error
 	d.update(func() {
 		switch {

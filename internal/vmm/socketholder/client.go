@@ -165,6 +165,9 @@ func (c *Client) ServeInert(socket syscall.Conn) error { return c.sendSocket(ope
 // Pause follows a stop of the vCPUs.
 func (c *Client) Pause() { _ = c.send(operationPause, nil) }
 
+// HandOver is Pause for a guest that may run elsewhere. Until Resume, a message of QEMU ends no connection.
+func (c *Client) HandOver() { _ = c.send(operationHandOver, nil) }
+
 // Resume precedes a start of the vCPUs, or follows it. QEMU then reconnects each disk that the agent does not serve.
 func (c *Client) Resume() { _ = c.send(operationResume, nil) }
 

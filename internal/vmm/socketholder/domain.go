@@ -47,6 +47,7 @@ const (
 	operationResume
 	// operationGetStatus is answered with a Status, as JSON.
 	operationGetStatus
+	operationHandOver
 )
 
 // Status is the state of a domain's holder.
@@ -77,6 +78,8 @@ type domainHolder struct {
 
 	mutex    sync.Mutex
 	isPaused bool
+	// isHandedOver keeps QEMU waiting at the start of a disk, and thus before that of its vCPUs.
+	isHandedOver bool
 	// connections is keyed by the socket's inode.
 	connections map[uint64]*connection
 }
@@ -156,8 +159,8 @@ func (h *domainHolder) handleOperation(agent *net.UnixConn) error {
 		} else if socket != nil {
 			h.addConnection(socket, roleShared)
 		}
-	case operationPause, operationResume:
-		h.setPaused(next == operationPause)
+	case operationPause, operationResume, operationHandOver:
+		h.setRunState(next)
 	case operationGetStatus:
 		_ = json.NewEncoder(agent).Encode(h.getStatus()) // Packets may follow those of an agent that has ended.
 	}
@@ -204,23 +207,21 @@ func (h *domainHolder) watchConnection(c *connection) {
 	for WaitForMessage(c.socket) == nil {
 		daemonPID := 0
 		for sampleCount := 0; hasUnreadMessage(c.socket); sampleCount++ {
-			if h.getRole(c) == roleOrphaned {
+			h.mutex.Lock()
+			isHandedOver, isOrphaned := h.isHandedOver, c.role == roleOrphaned
+			h.mutex.Unlock()
+			switch {
+			case isHandedOver:
+			case isOrphaned:
 				return
-			}
-			if sampleCount == 1 {
+			case sampleCount == 1:
 				daemonPID = process.ReadLivePID(h.config.DaemonPIDPath)
-			} else if sampleCount >= minStalledSampleCount && (daemonPID == 0 || process.ReadLivePID(h.config.DaemonPIDPath) != daemonPID) {
+			case sampleCount >= minStalledSampleCount && (daemonPID == 0 || process.ReadLivePID(h.config.DaemonPIDPath) != daemonPID):
 				h.endSharedConnections()
 			}
 			time.Sleep(sampleInterval)
 		}
 	}
-}
-
-func (h *domainHolder) getRole(c *connection) role {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return c.role
 }
 
 func (h *domainHolder) endSharedConnections() {
@@ -233,13 +234,14 @@ func (h *domainHolder) endSharedConnections() {
 	}
 }
 
-// setPaused with false leaves only the agent's connections, so that QEMU reconnects the others to the agent.
-func (h *domainHolder) setPaused(isPaused bool) {
+// setRunState leaves only the agent's connections at a resume, so that QEMU reconnects the others to the agent.
+func (h *domainHolder) setRunState(next operation) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.isPaused = isPaused
+	h.isPaused = next != operationResume
+	h.isHandedOver = h.isPaused && (h.isHandedOver || next == operationHandOver)
 	for _, c := range h.connections {
-		if !isPaused && c.role != roleShared {
+		if !h.isPaused && c.role != roleShared {
 			c.socket.Close()
 		}
 	}

@@ -138,6 +138,21 @@ func TestAnOrphanedConnectionEndsAtItsNextMessage(t *testing.T) {
 	requireDisconnect(t, vmm)
 }
 
+func TestAReleasedSourceWaitsForTheNextAgent(t *testing.T) {
+	f := newFixture(t)
+	vmm, agent := createConnection(t)
+	f.client.ShareConnection(agent)
+	f.client.HandOver()
+	f.killAgent(agent)
+	f.killDaemon()
+	sendRequest(t, vmm, requestGetFeatures)
+	time.Sleep(3 * minStalledSampleCount * sampleInterval)
+	f.startAgent()
+	require.Equal(t, Status{IsPaused: true, ConnectionCount: 1}, f.getStatus())
+	f.client.Resume()
+	requireDisconnect(t, vmm)
+}
+
 func TestARunningDomainReconnectsToTheHolder(t *testing.T) {
 	f := newFixture(t)
 	vmm, agent := createConnection(t)

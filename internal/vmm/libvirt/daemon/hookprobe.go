@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/digitalocean/go-libvirt"
-	"github.com/google/uuid"
 )
 
 // ProbeNamePrefix begins the name of a domain that the hook refuses with ErrProbe.
@@ -20,9 +19,10 @@ var ErrProbe = errors.New("the hook has answered a probe")
 const probeTemplate = `<domain type='qemu'><name>%s</name><memory unit='MiB'>16</memory><os><type>hvm</type><kernel>/nonexistent</kernel></os></domain>`
 
 // CheckHook returns an error unless libvirtd calls the hook. It looks for hooks only at its start or reload, and no call shows what it has found.
-func CheckHook(ctx context.Context) error {
+// Calls with the same caller must not overlap. libvirt keeps one log file for each.
+func CheckHook(ctx context.Context, caller string) error {
 	return Use(ctx, func(client *libvirt.Libvirt) error {
-		_, err := client.DomainCreateXML(fmt.Sprintf(probeTemplate, ProbeNamePrefix+uuid.NewString()[:8]), libvirt.DomainStartPaused|libvirt.DomainStartAutodestroy)
+		_, err := client.DomainCreateXML(fmt.Sprintf(probeTemplate, ProbeNamePrefix+caller), libvirt.DomainStartPaused|libvirt.DomainStartAutodestroy)
 		// The text may be that of the operator's own hook. libvirtd calls all of QEMU's hooks, or none.
 		if failure, isOfLibvirt := errors.AsType[libvirt.Error](err); isOfLibvirt && failure.Code == uint32(libvirt.ErrHookScriptFailed) {
 			return nil

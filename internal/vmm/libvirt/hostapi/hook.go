@@ -40,7 +40,8 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 	if operation == Prepare || operation == Release {
 		_ = os.Remove(markerPath) // Most domains have none.
 	}
-	if _, err := domainxml.Parse(domainXML); errors.Is(err, domainxml.ErrNoVM) {
+	domain, err := domainxml.Parse(domainXML)
+	if errors.Is(err, domainxml.ErrNoVM) {
 		if operation == Prepare || operation == Started {
 			return checkRebootMark(ctx, socketPath)
 		}
@@ -49,9 +50,9 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 		return err
 	}
 	_ = createImageDirectory(socketPath) // The agent logs each image that it cannot store.
-	var err error
 	switch operation {
 	case Prepare:
+		defer os.Remove(GetAnnouncementPath(filepath.Dir(socketPath), domain.VMID)) // A boot has none.
 		err = os.WriteFile(markerPath, nil, 0o600)
 	case Started:
 		err = daemon.CheckArrival(daemon.StateDirectory, identity.Name)
@@ -78,6 +79,11 @@ func createImageDirectory(socketPath string) error {
 		return err
 	}
 	return errors.Join(os.MkdirAll(filepath.Dir(ImageDirectory), 0o755), os.MkdirAll(ImageDirectory, 0o700), os.Lchown(ImageDirectory, int(info.Uid), -1))
+}
+
+// GetAnnouncementPath returns the file in which the agent keeps a VM's hook "migrate" or "restore" for the next "prepare".
+func GetAnnouncementPath(directory string, vmID uint64) string {
+	return filepath.Join(directory, fmt.Sprintf("announcement-%016x", vmID))
 }
 
 func getMarkerPath(socketPath string, id uuid.UUID) string {

@@ -41,7 +41,7 @@ func Run(ctx context.Context) (results []Result) {
 	hookPath := filepath.Join(configDirectory, "hooks/qemu.d/drainless")
 	hookErr := os.NewSyscallError("execute "+hookPath, unix.Access(hookPath, unix.X_OK))
 	if hookErr == nil {
-		hookErr = daemon.CheckHook(ctx)
+		hookErr = daemon.CheckHook(ctx, "check")
 	}
 	addResult("hook", hookErr, "install the package drainless-libvirt, and restart libvirtd")
 	addResult("lease server", leaseserver.Identify(leaseserver.SocketPath), "mask virtlockd.socket and virtlockd.service, and start drainless-lease.service")
