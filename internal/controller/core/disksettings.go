@@ -30,7 +30,8 @@ func (c *Core) UpdateDisk(request *apiv1.UpdateDiskRequest) (Query[*apiv1.Disk],
 		if err != nil {
 			return 0, err
 		}
-		if err := cmp.Or(c.Features.CheckEnabled(feature.DiskSettings, "a change of a disk"), d.checkLimits(request), d.checkGrowth(request.SizeBytes)); err != nil {
+		if err := cmp.Or(c.Features.CheckEnabled(feature.DiskSettings, "a change of a disk"), d.checkLimits(request), d.checkGrowth(request.SizeBytes),
+			c.storage.CheckGrowthLayout(d.Disk, request.SizeBytes)); err != nil {
 			return 0, err
 		}
 		if request.SizeBytes != nil && *request.SizeBytes != d.SizeBytes {

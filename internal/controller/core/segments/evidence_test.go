@@ -1,6 +1,8 @@
 package segments_test
 
 import (
+	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,9 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -178,4 +183,42 @@ func TestSegmentWhoseSnapshotsExceedItsSizeIsNotMovedBackAndForth(t *testing.T) 
 	}
 	c.Sleep(2 * time.Minute)
 	require.EqualValues(t, 1, c.GetSegment("disk-0").Version)
+}
+
+func TestGrowthBeyondWhatItsSegmentsCanHoldIsRefusedIfMoreNodesWouldHelp(t *testing.T) {
+	for storeCount, isRefused := range map[int]bool{3: false, 9: true} {
+		c := coretest.NewCluster(t, 1, 1, storeCount)
+		setSpace(32, c.Stores...)
+		c.CreateDisks(1)
+		c.Sleep(2 * time.Second)
+		coretest.MustCall(c, (*core.Core).UpdateDisk, &apiv1.UpdateDiskRequest{Name: "disk-0", SizeBytes: new(uint64(256 * coretest.Mebibyte))})
+		request := &apiv1.UpdateDiskRequest{Name: "disk-0", SizeBytes: new(uint64(2048 * coretest.Mebibyte))}
+		if isRefused {
+			coretest.RequireRefusal(c, (*core.Core).UpdateDisk, request, codes.FailedPrecondition, "disk import --size")
+		} else {
+			coretest.MustCall(c, (*core.Core).UpdateDisk, request)
+		}
+	}
+}
+
+func TestMemberThatJoinsBeforeALateEndReportGetsAnExactPosition(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	vm := c.CreateVM("vm", "host-0")
+	diskID := c.GetDisk("vm-0").Id
+	c.AddStores(1)
+	c.StartMove()
+	c.WaitForRemoval("store-0")
+	// The guest has ended before the move, so its state has only the first three members.
+	state := coretest.EncodeStoreState(diskID, vm.GrantNumber, 7, 7, 7)
+	for slot, s := range c.Stores[:3] {
+		binary.LittleEndian.PutUint64(state[8*(8+3*slot):], s.GetIncarnation())
+	}
+	c.ExitGuestWithState(vm, state)
+	positions := client.ListPositions(vdisk.ID(diskID), 1, c.GrantDisk("vm-0").ExactStoreState, 0)
+	require.GreaterOrEqual(t, len(positions), 2)
+	var violation error
+	if len(positions) < vdisk.ReplicaCount {
+		violation = errors.New("nothing but both peers can verify the new member after its restart")
+	}
+	knownissue.ExpectFailure(t, "late-end-report-leaves-new-voter-unverified", violation)
 }

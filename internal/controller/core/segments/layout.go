@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/intmath"
@@ -81,4 +82,24 @@ func newConfig(value *record.Disk) vdisk.SegmentConfig {
 		config.SegmentCount = uint32(len(value.Segments))
 	}
 	return config
+}
+
+// CheckGrowthLayout refuses a size at which a segment of d would exceed every store node, if a new disk would spread over more nodes. It accepts nil.
+func (m *Manager) CheckGrowthLayout(d *Disk, sizeBytes *uint64) error {
+	if sizeBytes == nil || *sizeBytes <= max(d.SizeBytes, d.RequestedBytes) {
+		return nil
+	}
+	var capacityBytes uint64
+	storeCount, segmentCount := 0, len(d.Segments)
+	for _, s := range m.stores.Values() {
+		if !s.IsRemoved {
+			capacityBytes, storeCount = max(capacityBytes, s.heartbeat.GetCapacityBytes()), storeCount+1
+		}
+	}
+	maxBytes := capacityBytes * uint64(segmentCount)
+	if capacityBytes == 0 || *sizeBytes <= maxBytes || storeCount <= vdisk.ReplicaCount*segmentCount || getStripeCount(*sizeBytes, storeCount, capacityBytes) <= segmentCount {
+		return nil
+	}
+	return apicall.NewStateError("disk %q keeps its %d segments when it grows, and above %d bytes each would exceed the largest store node; "+
+		"for a larger disk on more nodes, run `disk export` and then `disk import --size` under a new name", d.Name, segmentCount, maxBytes)
 }
