@@ -26,4 +26,7 @@ func (e featuresEnvironment) BeforeEnable(f feature.Feature) {
 		e.c.Machines.SaveUpgradedHosts()
 		e.c.scheduler.SaveGuardedMembers()
 	}
+	if f.Name == feature.Records5.Name {
+		e.c.scheduler.QueueCordonedHosts() // They now need their release marks.
+	}
 }

@@ -10,6 +10,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
+	"drainless/internal/rpc/nodepb"
 )
 
 // A leader serves restored records only once an operator has confirmed that no patch runs. The permits that they or the agents have stay open even so.
@@ -122,4 +123,22 @@ func TestRestoreKeepsEveryHostThatWasSafeCordoned(t *testing.T) {
 			require.False(t, c.GetHost("host-0").IsCordoned, "the uncordon has cleared the agent's mark")
 		})
 	}
+}
+
+func TestPermitOfAStoreNodeWithoutAHostIsShownAfterARestore(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 1, 3)
+	c.Stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
+	c.DisconnectStore(c.Stores[2])
+	c.Sleep(time.Second)
+	c.CreateVM("vm", "host-0")
+	c.StartWave(coretest.NewHookPolicy(1), "store-2")
+	c.WaitForPhase(coretest.HostSafe)
+	c.Sleep(time.Second)
+	c.RestoreEtcd(c.TakeMarkedBackup())
+	c.Sleep(10 * time.Second)
+	const remedy = "`host uncordon store-2 --force`"
+	require.Contains(t, c.GetStore("store-2").Problem, remedy)
+	coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, remedy)
+	coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"store-2"}, Force: true})
+	coretest.MustCall(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"))
 }

@@ -217,6 +217,8 @@ func (m *Manager) findQuorumLoss(g *group, s *Store, isRunning func(*Store) bool
 			return other.Name + " is a new member that the disk's host has not reached yet"
 		case m.isSilent(other):
 			return other.Name + " has stopped sending heartbeats"
+		case !m.isInMaintenance(other) && m.config.IsStoreDown(other.Name):
+			return other.Name + " " + describePermit(other)
 		}
 		return other.Name + " is in maintenance"
 	}
@@ -253,6 +255,11 @@ func (m *Manager) FindSharedQuorum(names []string) string {
 	return ""
 }
 
+// describePermit follows the name of a store node for which IsStoreDown is true.
+func describePermit(s *Store) string {
+	return fmt.Sprintf("may reboot with its machine for a drain or a wave; see `host list --cordoned` or, if the machine has no host and certainly stays on, run `host uncordon %s --force`", s.Name)
+}
+
 // BuildStoreView returns s as the operator API shows it.
 func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 	view := &apiv1.Store{
@@ -262,6 +269,9 @@ func (m *Manager) BuildStoreView(s *Store) *apiv1.Store {
 	}
 	if s.IsConnected() || s.refusal != "" {
 		view.Problem = s.describeProblem()
+	}
+	if view.Problem == "" && m.config.IsStoreDown(s.Name) {
+		view.Problem = describePermit(s)
 	}
 	if m.isInMaintenance(s) {
 		view.MaintenanceEndUnixNs = s.MaintenanceEndUnixNs

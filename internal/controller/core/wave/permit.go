@@ -27,7 +27,7 @@ func (s *Scheduler) issuePermit(h *Host) {
 	switch blocker, w := h.FindBlocker(), s.getWave(h.WaveId); {
 	case !blocker.AllowsPermit():
 		// Store nodes and other hosts queue no host when they change.
-		if s.clock.IsDeadlineReached(h.machineCheckTime) && (w != nil || blocker.ConcernsGuests() || h.GetPermit().IsOpen()) {
+		if s.clock.IsDeadlineReached(h.machineCheckTime) && (w != nil || blocker.ConcernsGuests() || blocker == machine.HasOtherHost || h.GetPermit().IsOpen()) {
 			h.machineCheckTime = s.clock.Now().Add(machineCheckInterval)
 			s.clock.Schedule(h.machineCheckTime, func() { s.hostQueue.Push(h) })
 		}
