@@ -13,4 +13,8 @@
 
 **Test.** `TestWaveResultUnderRandomOperations` runs one or two waves and a drain, on shared machines too, with notices, operators' commands and a failover at a random step. Odd seeds add faults and five kinds of bad patch. A success is compared with the simulated hosts, and a seed without faults must succeed.
 
-It found two false failures that no tester had: an attempt that `vm reboot` cancelled counted against its patched destination, and the final proofs of two waves took one VM from each other until both timed out.
+It found three bugs that no tester had:
+
+- An attempt that `vm reboot` cancelled counted against its patched destination, which failed a healthy host.
+- The final proofs of two waves took one VM from each other until they timed out.
+- A `vm reboot` of a VM whose patched host had just crashed hid the loss, and the wave succeeded (`TestRebootOfAVMDoesNotHideTheCrashOfItsHost`).

@@ -140,7 +140,8 @@ func (c *Core) endOwner(v *vm, reason string, isLost bool) {
 
 // reportIfLost is called once when a VM has neither a copy nor an open attempt left. closed is the attempt that has just ended, or nil.
 func (c *Core) reportIfLost(v *vm, closed *attempt) {
-	if v.IsLost && v.Stop == nil {
+	// A pending stop or reboot must not hide the crash of the VM's host.
+	if v.IsLost && (v.Stop == nil || v.Owner != nil && c.getOrAddHost(v.Owner.Host).hasLostBoot(v.Owner.BootId)) {
 		c.config.Logger.Warn("a VM is lost", "vm", v.Spec.Name, "reason", v.Reason)
 		c.scheduler.OnVMLost(&v.schedule, closed.getSchedule())
 	}

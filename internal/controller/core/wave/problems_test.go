@@ -408,3 +408,17 @@ func TestRebootIsRefusedUnlessAHostCouldStartTheVM(t *testing.T) {
 		})
 	}
 }
+
+func TestRebootOfAVMDoesNotHideTheCrashOfItsHost(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	policy := coretest.NewHookPolicy(1)
+	policy.HealthPeriodNs = int64(10 * time.Second)
+	c.StartWave(policy, "host-0")
+	c.AcknowledgePatch(c.WaitForPhase(coretest.HostSafe).Name)
+	c.Hosts[0].Reboot(0)
+	c.WaitUntil("the VM has returned", func() bool { return c.GetWave().Drain.CompletedCount == 2 })
+	c.Hosts[0].Reboot(5 * time.Second)
+	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Restart: true, Force: true})
+	requireProblem(t, c.WaitForWave(coretest.WaveHalted).Problems, "VMs lost: 1 (vm)")
+}
