@@ -271,7 +271,7 @@ func TestDeletingSnapshotsUnblocksFullStore(t *testing.T) {
 	require.Zero(t, c.GetGuestStatus("vm").ErrorCount)
 }
 
-func TestRestoredControllerListsUnknownSnapshotsAndDeletesNone(t *testing.T) {
+func TestRestoredControllerAdoptsLaterSnapshotsAndDeletesNone(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	expected := c.importDisk("data", 1)
 	c.RunCommand("snapshot", "create", "known", "--disk=data")
@@ -283,13 +283,13 @@ func TestRestoredControllerListsUnknownSnapshotsAndDeletesNone(t *testing.T) {
 	restore()
 	c.WaitUntil("all are listed", func() bool {
 		snapshots, err := c.Operator.ListAllSnapshots(t.Context(), nil)
-		return err == nil && len(snapshots) == 3 && snapshots[2].ReplicaCount == uint32(len(c.GetNodes(pki.RoleStore)))
+		return err == nil && len(snapshots) == 3 && snapshots[2].Name == "later" && snapshots[2].ReplicaCount == uint32(len(c.GetNodes(pki.RoleStore)))
 	})
 	c.requireFailure("may have been deleted after the backup", "disk", "clone", "data", "copy", "--snapshot=deleted")
 	c.RunCommand("snapshot", "delete", "deleted")
-	unknown := c.listSnapshots()[1]
-	require.Equal(t, apiv1.SnapshotState_SNAPSHOT_STATE_UNKNOWN, unknown.State)
-	c.RunCommand("snapshot", "delete", unknown.Name)
+	require.Equal(t, apiv1.SnapshotState_SNAPSHOT_STATE_READY, c.listSnapshots()[1].State)
+	c.requireSnapshot("data", "later", expected)
+	c.RunCommand("snapshot", "delete", "later")
 	c.requireSnapshot("data", "known", expected)
 	require.Len(t, c.listSnapshots(), 1)
 }

@@ -102,7 +102,8 @@ func (c *Core) adoptDisk(survey *segments.Survey, request *apiv1.AdoptDiskReques
 	if err := c.validateNewDiskName(request.Name); err != nil {
 		return err
 	}
-	value := &record.Disk{Id: request.DiskId, Name: request.Name, CreateUnixNs: c.clock.Now().UnixNano(), IsIncomplete: survey.IsIncomplete()}
+	// Only the first fence marks a clone or an import as incomplete. A disk without a fence has no data, and may be one.
+	value := &record.Disk{Id: request.DiskId, Name: request.Name, CreateUnixNs: c.clock.Now().UnixNano(), IsIncomplete: survey.IsIncomplete() || survey.Fence == 0}
 	if err := survey.RestoreSegments(value); err != nil {
 		return status.Error(codes.NotFound, err.Error())
 	}

@@ -255,10 +255,8 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 			reason, remedy := c.explainStaleness(v)
 			return apicall.NewStateError("VM %q is not known to be stopped: %s; %s", request.Name, reason, remedy)
 		}
-		for _, d := range v.disks {
-			if err := c.Snapshots.CheckDiskDeletion(d.Id, d.Name); err != nil && request.DeleteDisks && !d.isDetaching() {
-				return err
-			}
+		if err := c.checkDisksDeletable(v); err != nil && request.DeleteDisks {
+			return err
 		}
 		if !request.Force {
 			if _, err := v.grants.AuthorizeStop(request.DeleteDisks); err != nil {
@@ -278,8 +276,21 @@ func (c *Core) DeleteVM(request *apiv1.DeleteVmRequest) (Query[*apiv1.DeleteVmRe
 		if request.DeleteDisks && stop != nil && !stop.DeleteDisks {
 			return nil, true, status.Errorf(codes.Aborted, "a later deletion of VM %q has kept its disks", request.Name)
 		}
+		if v := c.vms[vmID]; v != nil && !v.Stop.GetDeleteVm() {
+			return nil, true, apicall.NewStateError("VM %q was stopped and not deleted: %s", request.Name, v.Reason)
+		}
 		return &apiv1.DeleteVmResponse{}, c.vms[vmID] == nil, nil
 	}}, err
+}
+
+// checkDisksDeletable returns an error if a disk that would be deleted with v has a snapshot.
+func (c *Core) checkDisksDeletable(v *vm) error {
+	for _, d := range v.disks {
+		if err := c.Snapshots.CheckDiskDeletion(d.Id, d.Name); err != nil && !d.isDetaching() {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetVM implements the operator API.

@@ -80,7 +80,7 @@ func TestRandomCallsAndRestores(t *testing.T) {
 }
 
 func newGenerator(t *testing.T, seed uint64) *generator {
-	g := &generator{Cluster: coretest.NewCluster(t, seed, 4, 4), random: rand.New(rand.NewPCG(seed, 1))}
+	g := &generator{Cluster: coretest.NewCluster(t, seed, 4, 4+2*int(seed%2)), random: rand.New(rand.NewPCG(seed, 1))}
 	g.startOracle()
 	for range 3 {
 		coretest.MustCall(g.Cluster, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: g.drawSpec(), Wait: true})
@@ -138,10 +138,14 @@ func (g *generator) takeBackup() map[string][]byte {
 
 func (g *generator) restoreWithLateNodes(backup map[string][]byte) {
 	for _, name := range []string{drawItem(g, g.Hosts).Name, drawItem(g, g.Hosts).Name, drawItem(g, g.Stores).Name} {
-		if delay := drawDelay(g, 25*time.Second); g.random.IntN(3) == 0 && !g.Unreachable[name] {
-			g.logEvent("%s is late by %s", name, delay)
-			g.Unreachable[name] = true
-			g.World.Schedule(delay, func() { g.Unreachable[name] = false })
+		if delay := drawDelay(g, 25*time.Second); g.random.IntN(3) == 0 {
+			g.delayNode(name, delay)
+		}
+	}
+	if g.random.IntN(3) == 0 {
+		// Some segments of a disk then have a quorum, and others have none.
+		for _, index := range g.random.Perm(len(g.Stores))[:len(g.Stores)/2] {
+			g.delayNode(g.Stores[index].Name, drawDelay(g, 25*time.Second))
 		}
 	}
 	// A command of the old leader arrives before an operator can have restored the records.
@@ -149,6 +153,14 @@ func (g *generator) restoreWithLateNodes(backup map[string][]byte) {
 	g.Sleep(time.Second)
 	g.logEvent("restore")
 	g.RestoreEtcd(backup)
+}
+
+func (g *generator) delayNode(name string, delay time.Duration) {
+	if !g.Unreachable[name] {
+		g.logEvent("%s is late by %s", name, delay)
+		g.Unreachable[name] = true
+		g.World.Schedule(delay, func() { g.Unreachable[name] = false })
+	}
 }
 
 func drawItem[T any](g *generator, items []T) (item T) {

@@ -57,6 +57,7 @@ var generatorCases = map[string]generatorCase{
 	"CreateSnapshot": {6, (*generator).createSnapshot},
 	"DeleteSnapshot": {4, func(g *generator) {
 		startCall(g, coretest.AsQuery(func(leader *core.Core, request *apiv1.DeleteSnapshotRequest) (*apiv1.DeleteSnapshotResponse, error) {
+			g.forgetSnapshot(request.Name)
 			return leader.Snapshots.DeleteSnapshot(request)
 		}), &apiv1.DeleteSnapshotRequest{Name: g.drawSnapshot().GetName()}, nil)
 	}},
@@ -70,7 +71,8 @@ var generatorCases = map[string]generatorCase{
 		s := g.drawSnapshot()
 		startCall(g, func(leader *core.Core, request *apiv1.CloneDiskRequest) (core.Query[*apiv1.DiskClone], error) {
 			return leader.Snapshots.CloneDisk(request)
-		}, &apiv1.CloneDiskRequest{Name: g.newName("clone"), SnapshotName: s.GetName(), SourceDiskName: drawItem(g, s.GetDiskNames())}, nil)
+		}, &apiv1.CloneDiskRequest{Name: g.newName("clone"), SnapshotName: s.GetName(), SourceDiskName: drawItem(g, s.GetDiskNames())},
+			func(created *apiv1.DiskClone) { g.unwrittenClones[created.DiskId] = true })
 	}},
 
 	"CancelMigration": {2, func(g *generator) {
@@ -170,6 +172,9 @@ func (g *generator) drawHostNames() []string { return []string{drawItem(g, g.Hos
 func (g *generator) drawSpec() *apiv1.VmSpec {
 	spec := coretest.NewSpec(g.newName("vm"))
 	spec.Vmm = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{}}
+	if g.drawBool() {
+		spec.Disks[0].SizeBytes = 300 * coretest.Mebibyte // It has several segments.
+	}
 	if g.random.IntN(4) == 0 {
 		spec.GetQemu().Firmware = apiv1.Firmware_FIRMWARE_UEFI
 	}
@@ -242,7 +247,10 @@ func (g *generator) updateDisk() {
 
 // grantDisk returns nil if the core or the replicas refuse.
 func (g *generator) grantDisk() (grant *apiv1.GrantDiskResponse) {
-	startCall(g, coretest.RequestDiskGrant, &apiv1.GrantDiskRequest{Name: g.drawDisk().Name}, func(response *apiv1.GrantDiskResponse) { grant = response })
+	startCall(g, coretest.RequestDiskGrant, &apiv1.GrantDiskRequest{Name: g.drawDisk().Name}, func(response *apiv1.GrantDiskResponse) {
+		grant = response
+		g.checkGrantedDisk(grant.Disk)
+	})
 	g.Sleep(10 * time.Millisecond) // The answer follows the commit.
 	if grant == nil || !g.fenceDisk(grant, 1) {
 		return nil
@@ -252,6 +260,12 @@ func (g *generator) grantDisk() (grant *apiv1.GrantDiskResponse) {
 
 func (g *generator) fenceDisk(response *apiv1.GrantDiskResponse, startCount uint32) bool {
 	grant, err := vdisk.VerifyToken[vdisk.Grant](coretest.VerifyInsecurely, response.Grant)
+	if response.Disk.IsIncomplete {
+		startCount = max(startCount, vdisk.IncompleteStartCount) // As in image.Attach.
+	}
+	if startCount > vdisk.IncompleteStartCount {
+		delete(g.unwrittenClones, response.Disk.Id)
+	}
 	return err == nil && g.World.TryFenceDisk(grant, startCount)
 }
 

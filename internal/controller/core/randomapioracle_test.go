@@ -16,6 +16,7 @@ import (
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/simhost"
 )
 
@@ -24,14 +25,18 @@ type oracle struct {
 	// bootTimes and endOrderTimes are keyed by VM id. A guest may end only if an order is later than its boot.
 	bootTimes, endOrderTimes map[uint64]time.Time
 	// diskSizes has the largest confirmed size, by disk id.
-	diskSizes    map[uint64]uint64
-	removedHosts []string
+	diskSizes map[uint64]uint64
+	// readySnapshots has the records of those that were reported ready, and that no call has tried to delete.
+	readySnapshots []*record.Snapshot
+	// unwrittenClones has the disks of the clones that no copy or import has completed.
+	unwrittenClones map[uint64]bool
+	removedHosts    []string
 	// warnings has the log of each term after the first.
 	warnings strings.Builder
 }
 
 func (g *generator) startOracle() {
-	g.oracle = oracle{bootTimes: map[uint64]time.Time{}, endOrderTimes: map[uint64]time.Time{}, diskSizes: map[uint64]uint64{}}
+	g.oracle = oracle{bootTimes: map[uint64]time.Time{}, endOrderTimes: map[uint64]time.Time{}, diskSizes: map[uint64]uint64{}, unwrittenClones: map[uint64]bool{}}
 	g.Config.Logger = slog.New(slog.NewTextHandler(&g.warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	g.World.OnGuestBooted = func(vmID uint64) { g.bootTimes[vmID] = g.World.Now() }
 	g.World.OnGuestKilled = func(h *simhost.Host, assignment *nodepb.Assignment) {
@@ -66,6 +71,40 @@ func (g *generator) newSnapshotCheck() func(*apiv1.Snapshot) {
 		require.NotEmpty(g.T, value.(*record.Snapshot).Disks)
 		for _, saved := range value.(*record.Snapshot).Disks {
 			require.GreaterOrEqual(g.T, saved.SizeBytes, sizes[saved.Id], "snapshot %s truncates disk %s", created.Name, saved.Name)
+		}
+		g.readySnapshots = append(g.readySnapshots, value.(*record.Snapshot))
+	}
+}
+
+// forgetSnapshot also takes the name that a snapshot has while its cut is unknown.
+func (g *generator) forgetSnapshot(name string) {
+	g.readySnapshots = slices.DeleteFunc(g.readySnapshots, func(s *record.Snapshot) bool {
+		return s.Name == name || strings.HasSuffix(name, vdisk.SnapshotID(s.CutId).String())
+	})
+}
+
+func (g *generator) checkGrantedDisk(d *apiv1.Disk) {
+	require.GreaterOrEqual(g.T, d.SizeBytes, g.diskSizes[d.Id], "a grant truncates disk %s", d.Name)
+	require.False(g.T, g.unwrittenClones[d.Id] && !d.IsIncomplete, "the clone %s is complete without its data", d.Name)
+}
+
+// checkSnapshots requires that each ready snapshot has the cut and the size of its creation, on every disk that has a record.
+func (g *generator) checkSnapshots() {
+	disks := slices.DeleteFunc(g.listDisks(), func(d *apiv1.Disk) bool { return strings.Contains(d.Problem, "was deleted") })
+	for _, d := range disks {
+		g.checkGrantedDisk(d)
+	}
+	for _, s := range g.readySnapshots {
+		for _, saved := range s.Disks {
+			index := slices.IndexFunc(disks, func(d *apiv1.Disk) bool { return d.Id == saved.Id })
+			if index < 0 {
+				continue // An orphan, or the UEFI variables of a deleted VM.
+			}
+			response, err := g.Term.Core.Snapshots.GrantSnapshot(&apiv1.GrantSnapshotRequest{Name: s.Name, DiskName: disks[index].Name}, "operator")
+			require.NoError(g.T, err)
+			grant, err := vdisk.VerifyToken[vdisk.Grant](coretest.VerifyInsecurely, response.Grant)
+			require.NoError(g.T, err)
+			require.Equal(g.T, []uint64{s.CutId, saved.SizeBytes}, []uint64{uint64(grant.Snapshot), response.SizeBytes}, s.Name)
 		}
 	}
 }
@@ -131,6 +170,7 @@ func (g *generator) checkFinalState() {
 		}
 	}
 	g.checkHostMemory(views)
+	g.checkSnapshots()
 }
 
 func (g *generator) checkHostMemory(views []*apiv1.Vm) {

@@ -160,6 +160,13 @@ func (c *Core) advanceStop(v *vm) {
 		return
 	}
 	v.edit().Stop, v.edit().IsLost, v.edit().Reason = nil, false, ""
+	if request.DeleteDisks {
+		// After a restore, the store nodes may have reported a snapshot only since the request.
+		if err := c.checkDisksDeletable(v); err != nil {
+			v.edit().Reason = status.Convert(err).Message()
+			return
+		}
+	}
 	if request.DeleteVm {
 		if index := v.findChangingDisk(); index >= 0 && v.disks[index].isDetaching() {
 			dropDisk(c, v, index) // The operator has asked to keep its data.

@@ -11,3 +11,6 @@ var StripedDisks = Define("striped-disks", pki.RoleStore, pki.RoleHost)
 
 // Snapshots allows cuts, the layers that they add to a store node's log, the tasks of store nodes, and their records.
 var Snapshots = Define("snapshots", pki.RoleStore, pki.RoleHost)
+
+// SnapshotManifests allows the manifests of snapshots on store nodes, and the records that wait for them.
+var SnapshotManifests = Define("snapshot-manifests", pki.RoleStore)

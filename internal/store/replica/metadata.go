@@ -167,6 +167,8 @@ func (n *Node) loadSegments() error {
 		}
 		if n.deletedDisks[key.Disk] {
 			n.deleteObsoleteKey(key)
+		} else if key.Index == manifestIndex {
+			n.checkManifestKey(key)
 		} else if key.Index&undecidedIndexBit != 0 {
 			n.checkUndecidedKey(key)
 		} else if key.Index&engine.RetiredIndexBit != 0 {

@@ -91,6 +91,9 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 	if deletion := command.GetDeleteSnapshots(); deletion != nil {
 		checkError(n.applySnapshotDeletion(deletion))
 	}
+	if exchange := command.GetExchangeManifests(); exchange != nil {
+		checkError(s.snapshots.exchangeManifests(n, exchange))
+	}
 	return spaceErr
 }
 

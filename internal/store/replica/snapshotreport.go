@@ -37,6 +37,12 @@ type reportedReplica struct {
 	cuts                []vdisk.Cut
 	liveBytes           uint64
 	nextMeasurementTime time.Duration
+	// manifests are those that were durable at the statePosition manifestPosition.
+	manifests        []*nodepb.SnapshotManifest
+	manifestPosition engine.Position
+	hasLoaded        bool
+	// requestedCutIDs selects the manifests of the next report.
+	requestedCutIDs []uint64
 }
 
 // resetReports follows an admission, since a new leader has no report yet.
@@ -104,6 +110,7 @@ func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) bool 
 	if s.isDeleted {
 		cuts = nil
 	}
+	r.updateManifests()
 	s.mutex.Unlock()
 	liveBytes := s.node.engine.GetLiveBytes(s.key)
 	if (liveBytes != r.liveBytes || !slices.Equal(cuts, r.cuts)) && now >= r.nextMeasurementTime && *chunkCount < maxMeasuredChunkCount {
@@ -114,9 +121,15 @@ func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) bool 
 	previous := r.report
 	r.report = &nodepb.SnapshotReport{DiskId: uint64(s.key.Disk), Index: s.key.Index, RetainedBytes: r.space.TotalBytes, CurrentBytes: r.liveBytes - min(r.liveBytes, r.space.TotalBytes)}
 	for _, cut := range cuts {
-		r.report.Snapshots = append(r.report.Snapshots, &nodepb.SnapshotSpace{Id: uint64(cut.Snapshot), ExclusiveBytes: r.space.ExclusiveBytes[cut.Snapshot]})
+		id := uint64(cut.Snapshot)
+		manifest := findManifest(r.manifests, id)
+		r.report.Snapshots = append(r.report.Snapshots, &nodepb.SnapshotSpace{Id: id, ExclusiveBytes: r.space.ExclusiveBytes[cut.Snapshot], HasManifest: manifest != nil})
+		if manifest != nil && slices.Contains(r.requestedCutIDs, id) {
+			r.report.Manifests = append(r.report.Manifests, manifest)
+		}
 	}
-	return !proto.Equal(previous, r.report)
+	r.requestedCutIDs = nil
+	return len(r.report.Manifests) > 0 || !proto.Equal(previous, r.report)
 }
 
 func (n *Node) applySnapshotDeletion(deletion *nodepb.DeleteSnapshots) error {

@@ -24,7 +24,7 @@ func (h *Host) GetAssignment(vmID uint64) *nodepb.Assignment {
 func (h *Host) executeCopyCommand(command *nodepb.HostCommand, reply handoff.Reply) {
 	switch body := command.Body.(type) {
 	case *nodepb.HostCommand_CutDisks:
-		h.editAssignment(body.CutDisks.VmId, reply, func(*nodepb.Assignment) {})
+		h.editAssignment(body.CutDisks.VmId, reply, func(*nodepb.Assignment) { h.world.AddCut(body.CutDisks.CutId, body.CutDisks.DiskIds...) })
 	case *nodepb.HostCommand_SaveVmSettings:
 		h.editAssignment(body.SaveVmSettings.VmId, reply, func(edited *nodepb.Assignment) { edited.Settings = body.SaveVmSettings.Settings })
 	case *nodepb.HostCommand_ConfigureDisks:

@@ -50,6 +50,8 @@ type Store struct {
 	Refusal string
 	// Task is the last one that it has got. It makes no progress without ReportTask.
 	Task *nodepb.StartTask
+	// IgnoresManifests keeps it from saving the manifest of any snapshot.
+	IgnoresManifests bool
 
 	world          *World
 	startCount     uint64
@@ -58,11 +60,12 @@ type Store struct {
 	recovered      *nodepb.StorePosition
 	link           *Link[nodepb.StoreMessage]
 	rebuildEndTime time.Time
+	snapshots      snapshotState
 }
 
 // AddStore returns a new store node that runs and is not connected.
 func (w *World) AddStore(name, failureDomain string) *Store {
-	s := &Store{Name: name, Address: name + ":1", FailureDomain: failureDomain, Features: feature.ListNames(), world: w}
+	s := &Store{Name: name, Address: name + ":1", FailureDomain: failureDomain, Features: feature.ListNames(), world: w, snapshots: newSnapshotState()}
 	s.Health = &nodepb.StoreHeartbeat{CapacityBytes: 1 << 50}
 	w.stores[name] = s
 	s.Wipe()
@@ -153,6 +156,7 @@ func (s *Store) SendHeartbeat(reports ...*nodepb.SegmentReport) {
 		s.image.position.LogPosition++
 		heartbeat := proto.CloneOf(s.Health)
 		heartbeat.Position, heartbeat.Segments = proto.CloneOf(s.image.position), reports
+		heartbeat.Snapshots = append(heartbeat.Snapshots, s.takeSnapshotReports()...)
 		heartbeat.LiveBytes = new(heartbeat.GetLiveBytes() + uint64(len(s.image.replicas))*s.ReplicaBytes)
 		s.link.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: heartbeat}})
 	}
@@ -160,6 +164,7 @@ func (s *Store) SendHeartbeat(reports ...*nodepb.SegmentReport) {
 
 // ReportTask sends report for s.Task.
 func (s *Store) ReportTask(report *nodepb.TaskReport) {
+	s.takeTaskCut(report)
 	report.Id, s.Health.Tasks = s.Task.Id, []*nodepb.TaskReport{report}
 	s.SendHeartbeat()
 	s.Health.Tasks = nil
@@ -195,7 +200,7 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 		s.image.deletedDisks[vdisk.ID(diskID)] = true
 		maps.DeleteFunc(s.image.replicas, func(key segmentKey, _ simulatedReplica) bool { return uint64(key.disk) == diskID })
 	}
-	if len(reports) > 0 {
+	if s.applySnapshotCommand(command) || len(reports) > 0 {
 		s.SendHeartbeat(reports...)
 	}
 }

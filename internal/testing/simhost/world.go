@@ -63,6 +63,8 @@ type World struct {
 	disks  map[uint64]*diskState
 	// segments has the latest configuration that any store has received.
 	segments map[segmentKey]*signedConfig
+	// cuts is keyed by disk id. Each replica has those that its node has not deleted.
+	cuts map[uint64][]uint64
 	// runningCopies is keyed by VM id.
 	runningCopies map[uint64][]*simulatedCopy
 	// hostsByVM has every host that has ever heard of a VM.

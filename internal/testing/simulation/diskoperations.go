@@ -277,12 +277,9 @@ func (d *diskOperator) getDisk() *apiv1.Disk {
 	return response.Disks[0]
 }
 
-// checkAndDeleteSnapshots requires that each snapshot can be read, unless a restore has lost its record, and that no cut outlasts the deletions.
+// checkAndDeleteSnapshots requires that each snapshot can be read, also after a restore has lost its record, and that no cut outlasts the deletions.
 func (d *diskOperator) checkAndDeleteSnapshots() {
 	for _, taken := range d.snapshots {
-		if d.restoreCount > 0 && !slices.ContainsFunc(d.listSnapshots(), func(listed *apiv1.Snapshot) bool { return listed.Name == taken.name }) {
-			continue
-		}
 		readCount := taken.readCount
 		d.waitUntil(taken.name+" is read", func() bool {
 			d.readSnapshot(taken)

@@ -76,6 +76,10 @@ func (l *Ledger) applyDecision(purpose Purpose) error {
 	l.surveyFirstDisk()
 	l.updateConfigurationDeadline()
 	facts := l.collectFacts(l.lastSurvey)
+	if purpose == ForDeletion && l.disk.MayLackRecoveries && !facts.IsReconciled {
+		// The owner's report has confirmed the disk's user, but only the replicas know its later snapshots.
+		facts.AwaitsVoter = l.disk.FindAbsentVoter() != ""
+	}
 	decision := facts.Decide(purpose)
 	if decision.NeedsSurvey {
 		if l.startSurvey(facts.ExcludedScope); l.openSurvey == nil {
@@ -85,7 +89,23 @@ func (l *Ledger) applyDecision(purpose Purpose) error {
 	if decision.CanReconcile {
 		l.reconcileGrants(l.lastSurvey.Survey)
 	}
+	if decision.Blocker == NoBlocker && purpose == ForGrant {
+		return l.checkSizeKnown()
+	}
 	return l.describeBlocker(decision.Blocker, l.lastSurvey)
+}
+
+// checkSizeKnown keeps the holder of a grant from getting less than the whole disk. The quorum that
+// has reconciled a restored record has shown it any completed growth, but only as RequestedBytes.
+func (l *Ledger) checkSizeKnown() error {
+	d := l.disk
+	switch {
+	case d.RequestedBytes <= d.SizeBytes || d.IsSizeConfirmed():
+		return nil
+	case d.DescribeWait() != "" && l.config.HasSynced():
+		return apicall.NewStateError("disk %q may have grown to %d bytes, and %s; %s", d.Name, d.RequestedBytes, d.DescribeWait(), QuorumRemedy)
+	}
+	return status.Errorf(codes.Unavailable, "the store nodes have yet to confirm the size of disk %q", d.Name)
 }
 
 // collectFacts has no effects. survey may be nil.

@@ -46,6 +46,14 @@ func getGrownRange(value *record.Disk) (minBytes, maxBytes uint64) {
 	return minBytes, maxBytes
 }
 
+// IsSizeConfirmed reports whether the replicas exclude that d has grown beyond SizeBytes, as it may have after a backup.
+// A growth is complete only once every segment has it, so the quorum of one segment without it suffices.
+func (d *Disk) IsSizeConfirmed() bool {
+	return d.hasQuorum(func(_ uint32, r *replica) bool {
+		return r.isVoting() && !r.hasAcceptance && r.group.GrownBytes <= d.SizeBytes
+	})
+}
+
 // UpdateSize follows a new configuration, and reports whether d has grown.
 func (m *Manager) UpdateSize(d *Disk) bool {
 	minBytes, maxBytes := getGrownRange(d.Disk)

@@ -30,7 +30,7 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 	plan := &Recovery{View: &apiv1.RecoveryPlan{}}
 	digest := sha256.New()
 	isUsed, config := map[string]bool{}, newConfig(d.Disk)
-	config.GrownBytes = d.SizeBytes
+	config.GrownBytes = max(d.SizeBytes, d.RequestedBytes) // Restored records may know a completed growth only as a request.
 	layout, stripeBytes := config.GetGrownLayout(), d.StripeBytes
 	if layout.DiskBytes > layout.UnitBytes*uint64(layout.SegmentCount) {
 		stripeBytes = layout.UnitBytes // A contiguous disk wraps around once it has grown.

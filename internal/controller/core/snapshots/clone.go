@@ -218,7 +218,7 @@ func (m *Manager) startCopy(c *clone, d *segments.Disk) error {
 		writes.Edit(m.config.Writes, c.DiskClone).GrantNumber = previousNumber
 		return err
 	}
-	source, err := m.GrantSnapshot(&apiv1.GrantSnapshotRequest{Name: c.source.Name, DiskName: c.getSourceDisk().Name}, vdisk.GetWorkerName(t.store.name))
+	source, err := m.GrantSnapshot(&apiv1.GrantSnapshotRequest{Name: c.source.Name, DiskName: m.getDiskName(c.getSourceDisk())}, vdisk.GetWorkerName(t.store.name))
 	if err != nil {
 		return err
 	}

@@ -75,10 +75,15 @@ func (m *Manager) CreateSnapshot(request *apiv1.CreateSnapshotRequest) (query ap
 	if s == nil {
 		return query, status.Errorf(codes.Aborted, "snapshot %q has failed, or was created and has since been deleted", request.Name)
 	}
-	return apicall.Query[*apiv1.Snapshot]{
-		Topics: []apicall.Topic{{SnapshotID: id}},
-		Poll:   func() (*apiv1.Snapshot, bool, error) { return m.buildView(s), s.IsReady, s.failure },
-	}, nil
+	topic, deadline := apicall.Topic{SnapshotID: id}, m.getDeadline(creationTimeout)
+	m.config.Clock.Schedule(deadline, func() { m.config.Notify(topic) })
+	return apicall.Query[*apiv1.Snapshot]{Topics: []apicall.Topic{topic}, Poll: func() (*apiv1.Snapshot, bool, error) {
+		view := m.buildView(s)
+		if s.AwaitsManifest && s.failure == nil && m.config.Clock.IsDeadlineReached(deadline) {
+			return nil, true, status.Errorf(codes.Aborted, "snapshot %q was taken and is not ready: %s; watch it with `snapshot list`, or delete it", s.Name, view.Problem)
+		}
+		return view, s.IsReady && !s.AwaitsManifest, s.failure
+	}}, nil
 }
 
 func (m *Manager) buildSnapshot(request *apiv1.CreateSnapshotRequest) (*record.Snapshot, error) {
@@ -115,7 +120,7 @@ func (m *Manager) checkNewSnapshot(d *segments.Disk) error {
 	if d.IsIncomplete {
 		return apicall.NewStateError("the import or clone of disk %q has not completed", d.Name)
 	}
-	if count := len(m.byDisk[d.Id]); count >= vdisk.MaxSnapshotCount {
+	if count := len(m.listSnapshotsOfDisk(d.Id)); count >= vdisk.MaxSnapshotCount {
 		return status.Errorf(codes.ResourceExhausted, "disk %q has %d snapshots, which is the maximum; delete one", d.Name, count)
 	}
 	for _, name := range listStoreNames(d) {
@@ -155,6 +160,7 @@ func (m *Manager) reconcileSnapshot(s *snapshot) {
 				writes.Edit(m.config.Writes, s.Snapshot).Disks[index].SizeBytes = d.SizeBytes // It may have grown before the cut.
 			}
 		}
+		m.publishManifest(s)
 		m.endCreation(s)
 		return
 	case err != nil:
@@ -242,8 +248,8 @@ func (c *creation) startAttempt() error {
 			return fmt.Errorf("disk %q has left its VM", saved.Name)
 		}
 		// A restored record may lack a growth, and the snapshot would then lose the end of the disk.
-		if !m.config.GetDisk(saved.Id).HasSurveyQuorum() {
-			return fmt.Errorf("no quorum of store nodes has confirmed the configuration of disk %q", saved.Name)
+		if !m.config.GetDisk(saved.Id).IsSizeConfirmed() {
+			return fmt.Errorf("no quorum of store nodes has confirmed the size of disk %q", saved.Name)
 		}
 		diskIDs = append(diskIDs, saved.Id)
 	}

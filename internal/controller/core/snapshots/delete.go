@@ -1,6 +1,7 @@
 package snapshots
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -31,10 +32,24 @@ func (m *Manager) DeleteSnapshot(request *apiv1.DeleteSnapshotRequest) (*apiv1.D
 
 // CheckDiskDeletion returns an error if the disk has a snapshot, which would be lost with it.
 func (m *Manager) CheckDiskDeletion(diskID uint64, diskName string) error {
-	if existing := m.byDisk[diskID]; len(existing) > 0 {
+	if existing := m.listSnapshotsOfDisk(diskID); len(existing) > 0 {
 		return apicall.NewStateError("disk %q has snapshots; delete them first, such as with `snapshot delete %s`", diskName, existing[0].Name)
 	}
 	return nil
+}
+
+// listSnapshotsOfDisk includes the unknown snapshots.
+func (m *Manager) listSnapshotsOfDisk(diskID uint64) []*snapshot {
+	var unknown []*snapshot
+	for _, report := range m.reports[diskID] {
+		for _, listed := range report.Snapshots {
+			if s := m.byCutID[listed.Id]; s != nil && s.isUnknown && !slices.Contains(unknown, s) {
+				unknown = append(unknown, s)
+			}
+		}
+	}
+	slices.SortFunc(unknown, func(a, b *snapshot) int { return cmp.Compare(a.Name, b.Name) })
+	return slices.Concat(m.byDisk[diskID], unknown)
 }
 
 // RemoveDisk follows the deletion of a disk. That of a VM's UEFI variables may have snapshots, which keep their other disks.

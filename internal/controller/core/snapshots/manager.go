@@ -7,6 +7,7 @@
 //   - A cut's id is in a record before any node gets it, and has a tombstone once it has left the record.
 //   - Only a tombstone causes the deletion of a cut.
 //   - Only a snapshot whose cut was confirmed gets a grant.
+//   - A manifest leaves only after the record that calls its cut confirmed, so no abandoned cut has one.
 package snapshots
 
 import (
@@ -23,6 +24,7 @@ import (
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -34,6 +36,9 @@ const maxTombstoneCount = 100_000
 type Environment interface {
 	// CheckSnapshotsEnabled returns an error while a node of an earlier release may run.
 	CheckSnapshotsEnabled() error
+	IsFeatureEnabled(feature.Feature) bool
+	// IsDiskDeleted reports whether the disk has a tombstone.
+	IsDiskDeleted(diskID uint64) bool
 	// FindDisks returns the disks of a VM or, without vmName, one disk. None is being deleted.
 	FindDisks(vmName, diskName string) ([]*segments.Disk, error)
 	// GetDisk returns nil for a disk without a record. Restored records can have one whose replicas are deleted.

@@ -126,11 +126,11 @@ func TestCloneFailsIfAnImportTakesItsDiskWhileNoWorkerIsConnected(t *testing.T) 
 
 func TestRestoredSnapshotIsTrustedOnceAQuorumHasReportedIt(t *testing.T) {
 	c := newClusterWithSnapshot(t)
+	c.SwitchStores(c.Stores, nil)
 	c.RestoreEtcd(c.TakeSnapshot())
-	stored := coretest.ListRecords[*record.Snapshot](c)[0]
 	for _, s := range c.Stores[:2] {
 		require.True(t, coretest.ListRecords[*record.Snapshot](c)[0].IsRestored)
-		s.Health.Snapshots = []*nodepb.SnapshotReport{{DiskId: stored.Disks[0].Id, Snapshots: []*nodepb.SnapshotSpace{{Id: stored.CutId}}}}
+		s.Start()
 		c.Sleep(3 * time.Second)
 	}
 	require.False(t, coretest.ListRecords[*record.Snapshot](c)[0].IsRestored)
@@ -139,6 +139,7 @@ func TestRestoredSnapshotIsTrustedOnceAQuorumHasReportedIt(t *testing.T) {
 // The cut may have been confirmed after the backup.
 func TestRestoreEndsAnOpenSnapshotWithoutDeletingItsCut(t *testing.T) {
 	c := newClusterWithSnapshot(t)
+	c.SwitchStores(c.Stores, nil)
 	coretest.RestartWithEditedRecords(c, func(stored *record.Snapshot) { stored.IsReady, stored.IsRestored = false, true })
 	require.Empty(t, coretest.ListRecords[*record.Snapshot](c))
 	require.Empty(t, coretest.ListRecords[*record.CutTombstone](c))

@@ -18,6 +18,8 @@ type storeSession struct {
 	session                  uint64
 	usedBytes, capacityBytes uint64
 	isFull                   bool
+	// takesManifests is set at the first heartbeat with feature.SnapshotManifests.
+	takesManifests bool
 	// replicas has the segment indexes of its reports, as a bit mask by disk id.
 	replicas map[uint64]uint64
 	tasks    map[uint64]*task
@@ -74,6 +76,7 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 		return
 	}
 	s.usedBytes, s.capacityBytes, s.isFull = heartbeat.GetLiveBytes(), heartbeat.CapacityBytes, heartbeat.IsFull
+	m.sendEarlierManifests(s)
 	if len(heartbeat.Snapshots)+len(heartbeat.Tasks) == 0 {
 		return
 	}
@@ -107,17 +110,19 @@ func (m *Manager) applyReport(s *storeSession, report *nodepb.SnapshotReport) {
 		m.reports[diskID][key] = report
 		s.replicas[diskID] |= 1 << report.Index
 	}
+	m.adoptManifests(report)
 	var deletedIDs []uint64
 	for _, listed := range report.Snapshots {
 		if m.tombstones.Get(listed.Id) != nil {
 			deletedIDs = append(deletedIDs, listed.Id)
 		} else if known := m.byCutID[listed.Id]; known != nil && known.IsRestored && known.IsReady {
-			writes.Set(m.config.Writes, known.Snapshot, &known.IsRestored, m.buildView(known).ReplicaCount < vdisk.Quorum)
+			writes.Set(m.config.Writes, known.Snapshot, &known.IsRestored, m.mayBeDeleted(known))
 		} else {
 			m.addUnknownCut(listed.Id, diskID)
 		}
 	}
 	m.sendDeletion(s, diskID, deletedIDs...)
+	m.reconcileManifests(s, report)
 	for _, listed := range previous.GetSnapshots() {
 		if known := m.byCutID[listed.Id]; known != nil && known.isUnknown && !m.isReported(known) {
 			m.unindexSnapshot(known)

@@ -11,10 +11,12 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
+const unreportedProblem = "no quorum has reported it since the records were restored; it may have been deleted after the backup"
+
 // ListSnapshots implements the operator API.
 func (m *Manager) ListSnapshots(request *apiv1.ListSnapshotsRequest) (*apiv1.ListSnapshotsResponse, error) {
 	views, token, err := apicall.ListPage(&m.byName, request.Page, request.NamePrefix, func(s *snapshot) *apiv1.Snapshot {
-		if request.VmName != "" && s.VmName != request.VmName || request.DiskName != "" && s.findDisk(request.DiskName) == nil {
+		if request.VmName != "" && s.VmName != request.VmName || request.DiskName != "" && m.findDisk(s, request.DiskName) == nil {
 			return nil
 		}
 		return m.buildView(s)
@@ -22,32 +24,60 @@ func (m *Manager) ListSnapshots(request *apiv1.ListSnapshotsRequest) (*apiv1.Lis
 	return &apiv1.ListSnapshotsResponse{Snapshots: views, NextPageToken: token}, err
 }
 
-func (s *snapshot) findDisk(name string) *record.SnapshotDisk {
-	if index := slices.IndexFunc(s.Disks, func(saved *record.SnapshotDisk) bool { return saved.Name == name }); index >= 0 {
-		return s.Disks[index]
+// findDisk prefers a disk that has a record, since the name of one without may have been given to it.
+func (m *Manager) findDisk(s *snapshot, name string) (found *record.SnapshotDisk) {
+	for _, saved := range s.Disks {
+		if m.getDiskName(saved) == name && (found == nil || m.config.GetDisk(saved.Id) != nil) {
+			found = saved
+		}
 	}
-	return nil
+	return found
+}
+
+// getDiskName returns the current name, which `disk adopt` may have changed.
+func (m *Manager) getDiskName(saved *record.SnapshotDisk) string {
+	if d := m.config.GetDisk(saved.Id); d != nil {
+		return d.Name
+	}
+	return saved.Name
+}
+
+// mayDiskPartBeDeleted reports whether s is from a backup or a manifest, and no quorum of the disk now reports it.
+func (m *Manager) mayDiskPartBeDeleted(s *snapshot, saved *record.SnapshotDisk) bool {
+	if !s.IsRestored {
+		return false
+	}
+	_, replicaCount := m.sumReports(saved.Id, s.CutId)
+	return replicaCount < vdisk.Quorum
+}
+
+// mayBeDeleted is mayDiskPartBeDeleted for any disk of s.
+func (m *Manager) mayBeDeleted(s *snapshot) bool {
+	return slices.ContainsFunc(s.Disks, func(saved *record.SnapshotDisk) bool { return m.mayDiskPartBeDeleted(s, saved) })
 }
 
 func (m *Manager) buildView(s *snapshot) *apiv1.Snapshot {
 	view := &apiv1.Snapshot{Name: s.Name, VmName: s.VmName, CreateUnixNs: s.CreateUnixNs, State: apiv1.SnapshotState_SNAPSHOT_STATE_READY, ReplicaCount: math.MaxUint32}
 	for _, saved := range s.Disks {
 		heldBytes, replicaCount := m.sumReports(saved.Id, s.CutId)
-		view.DiskNames, view.HeldBytes, view.ReplicaCount = append(view.DiskNames, saved.Name), view.HeldBytes+heldBytes, min(view.ReplicaCount, replicaCount)
+		view.DiskNames, view.HeldBytes, view.ReplicaCount = append(view.DiskNames, m.getDiskName(saved)), view.HeldBytes+heldBytes, min(view.ReplicaCount, replicaCount)
 		if reason := m.explainDamage(saved); reason != "" {
 			view.State, view.Problem = apiv1.SnapshotState_SNAPSHOT_STATE_DAMAGED, reason
 		}
 	}
 	switch {
 	case s.isUnknown:
-		view.State, view.Problem = apiv1.SnapshotState_SNAPSHOT_STATE_UNKNOWN, "it has no record, so it can only be deleted"
+		view.State, view.Problem = apiv1.SnapshotState_SNAPSHOT_STATE_UNKNOWN, "it has no record, and no quorum has reported a proof that it was ever ready, so it can only be deleted"
 	case !s.IsReady:
 		view.State, view.Problem = apiv1.SnapshotState_SNAPSHOT_STATE_CREATING, ""
 		if s.creation != nil {
 			view.Problem = s.creation.problem
 		}
-	case s.IsRestored && view.Problem == "":
-		view.State, view.Problem = apiv1.SnapshotState_SNAPSHOT_STATE_UNKNOWN, "no quorum has reported it since the records were restored; it may have been deleted after the backup"
+	case view.Problem != "":
+	case m.mayBeDeleted(s):
+		view.State, view.Problem = apiv1.SnapshotState_SNAPSHOT_STATE_UNKNOWN, unreportedProblem
+	case s.AwaitsManifest:
+		view.State, view.Problem = apiv1.SnapshotState_SNAPSHOT_STATE_CREATING, "a quorum of store nodes has yet to save its manifest"
 	}
 	return view
 }
@@ -75,10 +105,12 @@ func (m *Manager) sumReports(diskID, cutID uint64) (heldBytes uint64, replicaCou
 // explainDamage returns why the disk's part of a snapshot cannot be read, or "".
 func (m *Manager) explainDamage(saved *record.SnapshotDisk) string {
 	switch d := m.config.GetDisk(saved.Id); {
+	case d == nil && len(m.reports[saved.Id]) > 0 && !m.config.IsDiskDeleted(saved.Id):
+		return fmt.Sprintf("disk %q has no record; run `disk adopt %s NAME`", saved.Name, vdisk.ID(saved.Id))
 	case d == nil || d.IsDeleted():
 		return fmt.Sprintf("disk %q was deleted", saved.Name)
 	case getGeneration(d) != saved.Generation:
-		return fmt.Sprintf("`disk recover` has discarded the snapshots of disk %q", saved.Name)
+		return fmt.Sprintf("`disk recover` has discarded the snapshots of disk %q", d.Name)
 	}
 	return ""
 }
@@ -89,9 +121,9 @@ func (m *Manager) findReadable(name, diskName string) (*snapshot, *record.Snapsh
 	if err != nil {
 		return nil, nil, err
 	}
-	saved := s.findDisk(diskName)
+	saved := m.findDisk(s, diskName)
 	switch view := m.buildView(s); {
-	case s.isUnknown || s.IsRestored && s.IsReady:
+	case s.isUnknown:
 		return nil, nil, apicall.NewStateError("snapshot %q cannot be read: %s", name, view.Problem)
 	case !s.IsReady:
 		return nil, nil, apicall.NewStateError("snapshot %q is still being created", name)
@@ -100,6 +132,9 @@ func (m *Manager) findReadable(name, diskName string) (*snapshot, *record.Snapsh
 	}
 	if reason := m.explainDamage(saved); reason != "" {
 		return nil, nil, apicall.NewStateError("snapshot %q cannot be read: %s", name, reason)
+	}
+	if m.mayDiskPartBeDeleted(s, saved) {
+		return nil, nil, apicall.NewStateError("snapshot %q cannot be read: %s", name, unreportedProblem)
 	}
 	return s, saved, nil
 }
