@@ -11,7 +11,7 @@ import (
 
 // MetadataFormatVersion is the version of the metadata of nodes and segments.
 // Version 3 added learners and the acceptor, and moved lost blocks into the engine.
-// Version 4 added the tags of the peers' positions. Version 5 added lastVotingVersion.
+// Version 4 added the tags of the peers' positions. Version 5 added lastVotingVersion and checkedPosition.
 const (
 	MetadataFormatVersion    = 5
 	lastVotingFormatVersion  = 5
@@ -64,6 +64,8 @@ type metadata struct {
 	acceptor             acceptor
 	// lastVotingVersion is zero unless the replica went from phaseVoting to phaseRemoved. It is the version before that.
 	lastVotingVersion uint32
+	// checkedPosition is an exact position that the node was found to have, from a boot that its history may forget.
+	checkedPosition wire.Position
 }
 
 // blockVersion is one version of one block.
@@ -105,6 +107,9 @@ func (m *metadata) serializeFields(c *wire.Coder) (lostBlocks []blockVersion) {
 	m.acceptor.serializeFields(c)
 	if version >= lastVotingFormatVersion {
 		wire.CodeUint32(c, &m.lastVotingVersion)
+		wire.CodeUint64(c, &m.checkedPosition.Incarnation)
+		wire.CodeUint64(c, &m.checkedPosition.Boot)
+		wire.CodeUint64(c, &m.checkedPosition.Log)
 	}
 	return nil
 }

@@ -33,8 +33,9 @@ type reportedReplica struct {
 	segment *segment
 	report  *nodepb.SnapshotReport
 	space   engine.RetainedSpace
-	// cuts and liveBytes are those at the measurement of space.
+	// cuts, watermark and liveBytes are those at the measurement of space.
 	cuts                []vdisk.Cut
+	watermark           vdisk.Version
 	liveBytes           uint64
 	nextMeasurementTime time.Duration
 	// manifests are those that were durable at the statePosition manifestPosition.
@@ -106,15 +107,16 @@ func (n *Node) GetSnapshotBytes() uint64 { return n.snapshotBytes.Load() }
 func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) bool {
 	s := r.segment
 	s.mutex.Lock()
-	cuts := s.cuts.all
+	cuts, watermark := s.cuts.all, s.watermark
 	if s.isDeleted {
 		cuts = nil
 	}
 	r.updateManifests()
 	s.mutex.Unlock()
 	liveBytes := s.node.engine.GetLiveBytes(s.key)
-	if (liveBytes != r.liveBytes || !slices.Equal(cuts, r.cuts)) && now >= r.nextMeasurementTime && *chunkCount < maxMeasuredChunkCount {
-		r.space, r.cuts, r.liveBytes = s.node.engine.MeasureRetainedSpace(s.key), cuts, liveBytes
+	// A discard above a cut changes only the watermark.
+	if (liveBytes != r.liveBytes || watermark != r.watermark || !slices.Equal(cuts, r.cuts)) && now >= r.nextMeasurementTime && *chunkCount < maxMeasuredChunkCount {
+		r.space, r.cuts, r.watermark, r.liveBytes = s.node.engine.MeasureRetainedSpace(s.key), cuts, watermark, liveBytes
 		r.nextMeasurementTime = now + measurementInterval + time.Duration(r.space.ChunkCount)*measurementDelayPerChunk
 		*chunkCount += r.space.ChunkCount
 	}

@@ -60,9 +60,17 @@ func (s *segment) addCheckedPeer(node string, hasLostData bool) {
 
 // verifyPosition takes the last position that the disk's writers were acknowledged.
 func (s *segment) verifyPosition(exact wire.Position) {
-	if exact.Incarnation == s.incarnation && s.node.witness.hasPosition(exact) {
-		s.applyEvidence(eligibility.ExactPosition{})
-		s.updateReport()
+	if exact.Incarnation != s.incarnation || exact != s.checkedPosition && !s.node.witness.hasPosition(exact) {
+		return
+	}
+	s.applyEvidence(eligibility.ExactPosition{})
+	s.updateReport()
+	// Nothing renews the position of a disk without a user. A directory with this record has everything that preceded it.
+	bootAge := wire.BootRecord{Boot: s.node.witness.boot}.GetBootCount() - wire.BootRecord{Boot: exact.Boot}.GetBootCount()
+	if exact.Boot != 0 && bootAge >= wire.MaxBootCount/2 && exact != s.checkedPosition && s.isMember() {
+		next := s.metadata
+		next.checkedPosition = exact
+		_ = s.saveMetadata(next) // The next boot tries again.
 	}
 }
 

@@ -300,3 +300,18 @@ func TestLearnerThatStartsAgainForACutKeepsTheLastIntactCopy(t *testing.T) {
 		require.NotContains(t, f.Nodes[2].Engine.ListSegments(), retiredKey)
 	}
 }
+
+func TestDiscardedBlocksCountAsHeldByTheirSnapshot(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.takeSnapshot(o, 1)
+	getHeldBytes := func() uint64 {
+		f.RunFor(5 * time.Second)
+		f.Nodes[0].TakeReports()
+		return f.Nodes[0].Replica.GetSnapshotBytes()
+	}
+	require.Zero(t, getHeldBytes())
+	f.write(o, 0, 0)
+	require.EqualValues(t, vdisk.BlockBytes, getHeldBytes())
+}

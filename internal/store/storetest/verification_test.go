@@ -9,6 +9,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
+	"drainless/internal/store/engine"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
 )
@@ -272,4 +273,35 @@ func TestCopyFromAnUnverifiedVoterNeedsAllThree(t *testing.T) {
 	f.releaseAll()
 	f.finishMove()
 	f.requireLastWriteSurvives(f.startAndRead(nil))
+}
+
+func TestExactPositionVerifiesAReplicaWhoseHistoryHasForgottenItsBoot(t *testing.T) {
+	f := newFixture(t)
+	previous := f.coldStart("a")
+	f.write(previous, 0, 1)
+	f.RunFor(quietPeriod)
+	previous.host.Crash()
+	var exact wire.Position
+	for _, position := range client.ListPositions(f.disk.ID, 1, previous.attachment.ExportState(), 0) {
+		if position.Incarnation == f.Nodes[0].GetIncarnation() {
+			exact = position
+		}
+	}
+	release := &nodepb.OwnerRelease{
+		DiskId: uint64(f.disk.ID), GrantNumber: 1, ExactPosition: &nodepb.WitnessedPosition{Incarnation: exact.Incarnation, BootId: exact.Boot, LogPosition: exact.Log},
+	}
+	f.Nodes[1].Crash()
+	for bootCount := range 2 * wire.MaxBootCount {
+		// A boot that stores nothing is forgotten first.
+		_, err := f.Nodes[0].Engine.SetMetadata(engine.SegmentKey{Disk: f.disk.ID + 1}, nil)
+		require.NoError(t, err)
+		_, err = f.Nodes[0].Engine.Commit()
+		require.NoError(t, err)
+		f.restartNode(0)
+		f.RunFor(quietPeriod)
+		require.True(t, f.getReport(0).IsUnverified)
+		f.Nodes[0].ReleaseOwner(release)
+		f.RunFor(quietPeriod)
+		require.False(t, f.getReport(0).IsUnverified, "boot %d", bootCount)
+	}
 }
