@@ -48,6 +48,8 @@ type Stream interface {
 	Flush() error
 	// GetSentBytes returns the size of all chunks so far.
 	GetSentBytes() uint64
+	// CountSentBytes adds memory that the VMM has sent by itself to GetSentBytes and to the progress.
+	CountSentBytes(sentBytes uint64)
 	// WaitForChunkAck returns the destination's Instance.GetLoadReport once it has
 	// loaded every chunk so far. An older destination reports nothing.
 	WaitForChunkAck() (report []byte, err error)

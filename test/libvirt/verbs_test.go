@@ -193,6 +193,7 @@ func TestUnsafeDomainsAndHostsAreRefused(t *testing.T) {
 		"no drainless lease":   removeElements(d.xml, "lease"),
 		"needs queues='2'":     strings.Replace(d.xml, `queues="2"`, `queues="1"`, 1),
 		"needs <reconnect":     removeElements(d.xml, "reconnect"),
+		"reconnect timeout 0":  strings.Replace(d.xml, `timeout="1"`, `timeout="0"`, 1),
 		"lacks disk":           removeElements(d.xml, "disk"),
 		"expected at most the": strings.Replace(d.xml, ">256<", ">512<", 1),
 	} {

@@ -38,6 +38,11 @@ func (t *Transfer) BeginRound(remainingBytes, dirtyBytesPerSecond uint64) {
 	}
 }
 
+// CountSentBytes implements vmm.Stream.
+func (t *Transfer) CountSentBytes(sentBytes uint64) {
+	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.SentBytes += sentBytes })
+}
+
 // scheduleProgress reports the progress periodically until the pause. sentBytes is the current total.
 func (t *Transfer) scheduleProgress(sentBytes uint64) {
 	scheduler := t.config.Scheduler

@@ -188,11 +188,10 @@ func performMigration(client *golibvirt.Libvirt, domain golibvirt.Domain, uri st
 	if strings.HasPrefix(uri, "qemu+tls:") {
 		flags |= golibvirt.MigrateTLS
 	}
-	// libvirt has no parameter for a lower limit.
-	if options.Command.Options.GetMaxThrottleOrDefault() >= apiv1.DefaultMaxThrottle {
-		flags |= golibvirt.MigrateAutoConverge
-	}
 	var parameters []golibvirt.TypedParam
+	if limitPercent := getThrottlePercent(options.Command.Options.GetMaxThrottleOrDefault()); limitPercent > 0 {
+		flags, parameters = flags|golibvirt.MigrateAutoConverge, listThrottleParameters(limitPercent)
+	}
 	if limit := options.Command.Options.GetBandwidthBytesPerSecond(); limit > 0 {
 		parameters = append(parameters, golibvirt.TypedParam{Field: golibvirt.MigrateParamBandwidth, Value: *golibvirt.NewTypedParamValueUllong(max(1, limit>>20))})
 	}
@@ -240,13 +239,17 @@ func exchangeStep(stream vmm.Stream, next step) (report loadReport, err error) {
 }
 
 // Migrate implements vmm.Migrator. The agents' pause begins when the destination's libvirt asks for its lease.
-func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, _ vmm.MigrationOptions) (err error) {
+func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions) (err error) {
 	startTime := time.Now()
 	i.driver.update(func() { i.mayHaveJob = true })
 	stream.ReportRound()
-	stopWatching := i.watchThrottle(ctx, stream)
+	getRefusal, stopWatching := i.watchProgress(ctx, stream)
 	defer stopWatching()
 	for report := (loadReport{}); !report.IsLoaded; {
+		// The throttle of an operator's own migration is the operator's.
+		if err := getRefusal(); err != nil && !options.Command.Options.GetIsStartedByLibvirt() {
+			return err
+		}
 		if report, err = i.sendStep(stream, stepStart); err != nil {
 			return err
 		}

@@ -43,6 +43,10 @@ func (d *Driver) HandleAnswer(answer *nodepb.DomainAnswer) {
 func (d *Driver) prepareDomain(ctx context.Context, domain *domainxml.Domain) error {
 	start := &pendingStart{request: &nodepb.DomainRequest{RequestId: max(1, rand.Uint64()), VmId: domain.VMID, StoredImage: d.images.loadImage(domain.VMID)}}
 	announced := d.loadAnnouncement(domain.VMID)
+	// A guest that exists already must be able to move and to be restored.
+	if err := domain.CheckReconnectTimeouts(); err != nil && announced == (announcement{}) {
+		return err
+	}
 	var err error
 	d.update(func() {
 		switch {
