@@ -208,12 +208,13 @@ func (c *Core) adoptVM(placeholder *vm, h *host, assignment *nodepb.Assignment) 
 	if _, isTaken := c.vmsByName.Get(spec.Name); isTaken {
 		spec.Name = formatUniqueName(spec.Name, spec.Id)
 	}
-	c.acquireDisks(spec, missing, report.GrantNumber)
+	highestNumber := c.acquireDisks(spec, missing, report.GrantNumber)
 	v := c.addVM(writes.Edit(c.writes, &record.Vm{
 		Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), IsActive: true, Owner: h.getFacts(placeholder).GetHolder(),
 		Labels: settings.Labels, MaxPauseNs: settings.MaxPauseNs, MaxThrottle: settings.MaxThrottle, AutoRestart: settings.AutoRestart,
 	}))
 	c.attachDisks(v)
+	v.grants.ApplyReportedNumber(highestNumber)
 	for _, d := range v.disks {
 		copySettingsToVM(c, d)
 	}

@@ -53,7 +53,7 @@ func (c *Core) verifyDisks(v *vm, h *host, spec *apiv1.VmSpec, assignments []*no
 			return nil, fmt.Errorf("the record attaches disk %q to VM %q; delete that VM and keep its disks", known.Name, known.vm.Spec.Name)
 		case known.ledger.GetRecordedNumber() == report.GrantNumber && c.getOwner(v) == h && v.Owner.GrantNumber == report.GrantNumber:
 			// The owner has completed an attachment of the previous generation after this one had given it up.
-		case known.ledger.GetRecordedNumber() >= report.GrantNumber:
+		case known.ledger.GetRecordedNumber() >= report.GrantNumber && !known.ledger.ConfirmLatestUser(h.Name, report.GrantNumber):
 			return nil, fmt.Errorf("disk %q has had grant %d, and the copy has %d", known.Name, known.ledger.GetRecordedNumber(), report.GrantNumber)
 		}
 	}
@@ -66,7 +66,8 @@ func (d *disk) canLeaveVM() bool {
 }
 
 // acquireDisks follows verifyDisks. It leaves each disk of spec with a record, and without another VM than that of spec.
-func (c *Core) acquireDisks(spec *apiv1.VmSpec, missing []*record.Disk, grantNumber uint32) {
+// It returns the highest grant that the records have issued for a disk which the VM gets.
+func (c *Core) acquireDisks(spec *apiv1.VmSpec, missing []*record.Disk, grantNumber uint32) (highestNumber uint32) {
 	for _, value := range missing {
 		if value.Id == spec.UefiVariablesDisk.GetId() {
 			value.Name = spec.Name + variablesDiskSuffix
@@ -82,9 +83,11 @@ func (c *Core) acquireDisks(spec *apiv1.VmSpec, missing []*record.Disk, grantNum
 			c.takeDiskFromVM(d)
 		}
 		if d.vm == nil {
+			highestNumber = max(highestNumber, d.ledger.GetRecordedNumber())
 			d.ledger.RecordUse(grantNumber)
 		}
 	}
+	return highestNumber
 }
 
 // takeDiskFromVM repeats a detachment that the records lack.
@@ -160,13 +163,14 @@ func (c *Core) adoptHardware(v *vm, h *host, assignment *nodepb.Assignment) {
 		c.removeVariablesDisk(v)
 		v.edit().VariablesDiskGrantNumber = grantNumber
 	}
-	c.acquireDisks(spec, missing, grantNumber)
+	highestNumber := c.acquireDisks(spec, missing, grantNumber)
 	// The hosts have counted the old size.
 	for _, bound := range v.boundHosts {
 		c.scheduler.UnbindVM(&v.schedule, bound.schedule)
 	}
 	v.boundHosts = nil
 	c.scheduler.ChangeSpec(&v.schedule, func() { replaceDisks(c, v, spec) })
+	v.grants.ApplyReportedNumber(highestNumber)
 	c.updateIndexes(v)
 	for _, d := range v.disks {
 		copySettingsToVM(c, d)

@@ -215,3 +215,37 @@ func TestSupersededCopyOfARestoredAttemptIsStopped(t *testing.T) {
 	c.ReconnectHost(c.Hosts[1])
 	c.RequireRunningHosts(c.StartVM("vm", "host-0"), "host-0")
 }
+
+func TestCopyIsAdoptedBelowTheUnusedGrantsOfALaterBackup(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	earlierBackup := c.TakeSnapshot()
+	for range 3 {
+		c.GrantDisk("spare")
+	}
+	laterBackup := c.TakeSnapshot()
+	c.RestoreEtcd(earlierBackup)
+	created := coretest.MustCall(c, (*core.Core).CreateVM, newRequestWithDisk("other", "host-1", "spare"))
+	c.Sleep(time.Second)
+	c.RestoreEtcd(laterBackup)
+	c.WaitForVMCount(2)
+	c.MigrateVM("other", "host-0")
+	require.EqualValues(t, 4, c.GetVM("other").GrantNumber)
+	c.RequireRunningHosts(created, "host-0")
+}
+
+func TestDeletionOfARestoredVMKeepsAVariablesDiskThatAnotherUses(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	earlierBackup := c.TakeSnapshot()
+	diskID := createUEFIVM(c, 1).UefiVariablesDisk.Id
+	c.StopAndWait("vm")
+	laterBackup := c.TakeSnapshot()
+	c.RestoreEtcd(earlierBackup)
+	coretest.MustCall(c, (*core.Core).AdoptDisk, &apiv1.AdoptDiskRequest{DiskId: diskID, Name: "adopted"})
+	coretest.MustCall(c, (*core.Core).CreateVM, newRequestWithDisk("other", "host-1", "adopted"))
+	c.RestoreEtcd(laterBackup)
+	c.Sleep(time.Second)
+	c.DeleteKeepingDisks("vm")
+	c.Sleep(10 * time.Second)
+	require.NoError(t, c.World.CheckDisksInUse())
+	require.Equal(t, diskID, c.GetVM("other").Spec.Disks[0].Id)
+}

@@ -159,6 +159,11 @@ func (c *Core) advanceStop(v *vm) {
 		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, "waiting for the store nodes to report their positions")
 		return
 	}
+	if request.DeleteVm {
+		if c.queueUnrecordedUsers(v); c.waitForGrants(v, c.releaseUsedVariablesDisk(v)) {
+			return
+		}
+	}
 	v.edit().Stop, v.edit().IsLost, v.edit().Reason = nil, false, ""
 	if request.DeleteDisks {
 		// After a restore, the store nodes may have reported a snapshot only since the request.
@@ -171,7 +176,6 @@ func (c *Core) advanceStop(v *vm) {
 		if index := v.findChangingDisk(); index >= 0 && v.disks[index].isDetaching() {
 			dropDisk(c, v, index) // The operator has asked to keep its data.
 		}
-		c.queueUnrecordedUsers(v)
 		c.removeVM(v, request.DeleteDisks, permit)
 	} else if request.Restart {
 		v.edit().IsLost = true // If the start fails, nobody has asked for the VM to be stopped.

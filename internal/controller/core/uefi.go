@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/writes"
@@ -115,6 +116,26 @@ func (c *Core) waitForVariablesDisk(v *vm) bool {
 	}
 	c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
 	return true
+}
+
+// releaseUsedVariablesDisk precedes the deletion of v, and returns an error while that must wait. Records that lacked v may have
+// adopted its disk of variables as an ordinary one. If another VM may use that disk, it stays under an ordinary name.
+func (c *Core) releaseUsedVariablesDisk(v *vm) error {
+	if v.Spec.UefiVariablesDisk == nil {
+		return nil
+	}
+	d := c.disks[v.Spec.UefiVariablesDisk.Id]
+	if _, err := d.ledger.Authorize(grants.ForDeletion); err == nil || grants.IsPending(err) {
+		return err
+	}
+	spec := proto.CloneOf(v.Spec)
+	spec.UefiVariablesDisk = nil
+	replaceDisks(c, v, spec)
+	c.disksByName.Delete(d.Name)
+	c.writes.Delete(&record.Disk{Name: d.Name})
+	writes.Edit(c.writes, d.Disk.Disk).Name = formatUniqueName(v.Spec.Name, d.Id)
+	c.disksByName.Set(d.Name, d)
+	return nil
 }
 
 func (c *Core) removeVariablesDisk(v *vm) {

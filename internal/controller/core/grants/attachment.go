@@ -1,8 +1,12 @@
 package grants
 
 import (
+	"slices"
+
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/segments"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
 )
 
 // A VM keeps its first disk, so the replicas of that one know every host that may run the VM. Any other disk may
@@ -48,4 +52,19 @@ func (l *Ledger) GetRecordedNumber() uint32 { return l.getRecordedNumber() }
 func (l *Ledger) RecordUse(grantNumber uint32) {
 	l.endOperatorGrant()
 	l.disk.LowerExactGrantNumber(grantNumber - 1)
+	// Such an entry is from another generation, and would cover this copy. The record and queued assignments share the old slice.
+	l.endedGrants = slices.DeleteFunc(slices.Clone(l.endedGrants), func(entry *nodepb.EndedGrants) bool { return entry.LastNumber >= grantNumber })
+	l.editRecord().EndedGrants = l.endedGrants
+}
+
+// ConfirmLatestUser reports whether a quorum of a restored disk knows no later grant than number, whose fence hostName has set.
+// The recorded grants from number up are then unused, and of another generation than that copy. It starts the survey that is missing.
+func (l *Ledger) ConfirmLatestUser(hostName string, number uint32) bool {
+	if !l.isRestored() {
+		return false
+	}
+	_ = l.applyDecision(ForStop) // The caller repeats the check.
+	survey := l.lastSurvey
+	return survey != nil && survey.getResult() == SurveyWithQuorum && survey.HighestGrantNumber == number && survey.Fence.GrantNumber() == number &&
+		slices.ContainsFunc(survey.Grants, func(grant vdisk.Grant) bool { return grant.Number == number && grant.Host == hostName })
 }
