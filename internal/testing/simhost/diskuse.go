@@ -47,3 +47,8 @@ func (w *World) CheckDisksInUse() error {
 	}
 	return nil
 }
+
+// GetFenceGrantNumber returns the grant below which the replicas refuse every write.
+func (w *World) GetFenceGrantNumber(disk vdisk.ID) uint32 {
+	return w.getDisk(uint64(disk)).fence.GrantNumber()
+}

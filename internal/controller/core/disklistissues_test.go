@@ -1,0 +1,81 @@
+package core_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/coretest"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/knownissue"
+)
+
+func TestDiskThatLeavesAfterAFalseConfirmationIsFenced(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	attached, err := attachSpareDisk(c)
+	require.NoError(t, err)
+	oldGrant, err := vdisk.VerifyToken[vdisk.Grant](coretest.VerifyInsecurely, c.Hosts[0].GetAssignment(attached.Spec.Id).Disks[1].Grant)
+	require.NoError(t, err)
+	c.ConfirmRunningHostDown(c.Hosts[0])
+	c.StopAndWait("vm")
+	detachDisk(c, "vm", "spare")
+	c.StartVM("vm", "host-1")
+	c.Sleep(time.Second)
+	var violation error
+	if c.World.GetFenceGrantNumber(oldGrant.Disk) <= oldGrant.Number {
+		violation = errors.New("the old boot can still write to the detached disk")
+	}
+	knownissue.ExpectFailure(t, "stopped-detach-is-not-fenced", violation)
+}
+
+func TestBackupFromBeforeAnEarlierReleaseReplacedTheFirstDiskBootsNoSecondCopy(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	c.StopAndWait("vm")
+	backup := c.TakeSnapshot()
+	_, err := attachSpareDisk(c)
+	require.NoError(t, err)
+	coretest.RestartWithEditedRecords(c, func(v *record.Vm) { v.Spec.Disks = v.Spec.Disks[1:] })
+	vmID := c.StartVM("vm", "host-1").Spec.Id
+	c.Hosts[1].MayBeSuperseded = true // This test reports the second copy itself.
+	c.SetReachable(c.Hosts[1], false)
+	c.RestoreEtcd(backup)
+	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+	c.Sleep(20 * time.Second)
+	var violation error
+	if len(c.World.ListRunningHosts(vmID)) > 1 {
+		violation = errors.New("the VM runs twice")
+	}
+	knownissue.ExpectFailure(t, "old-backup-lacks-first-disk", violation)
+}
+
+func TestBackupFromBeforeAnEarlierReleaseCreatedTheVariablesDiskFindsIt(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	diskID := c.CreateDisk("variables", apiv1.UEFIVariablesDiskBytes).Id // Release 0.4.0 chose a random id.
+	c.CreateVM("vm", "host-0")
+	c.StopAndWait("vm")
+	backup := c.EditRecords(func(value record.Record) {
+		if v, isVM := value.(*record.Vm); isVM {
+			v.Spec.Vmm = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{Firmware: apiv1.Firmware_FIRMWARE_UEFI}}
+		}
+	})
+	delete(backup, (&record.Disk{Name: "variables"}).GetKey())
+	coretest.RestartWithEditedRecords(c, func(v *record.Vm) {
+		v.Spec.Vmm = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{Firmware: apiv1.Firmware_FIRMWARE_UEFI}}
+		v.Spec.UefiVariablesDisk = &apiv1.DiskSpec{Id: diskID, Name: "variables", SizeBytes: apiv1.UEFIVariablesDiskBytes}
+	})
+	c.StartVM("vm", "")
+	c.Sleep(time.Second)
+	c.StopAndWait("vm")
+	c.RestoreEtcd(backup)
+	var violation error
+	started, err := coretest.Call(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true})
+	if err == nil && started.Spec.UefiVariablesDisk.GetId() != diskID {
+		violation = errors.New("the VM boots without its latest variables")
+	}
+	knownissue.ExpectFailure(t, "old-backup-lacks-variables-disk", violation)
+}
