@@ -18,6 +18,8 @@ type Disks interface {
 	RecordPause()
 	BeginResume()
 	FinishResume()
+	// RequireMemorySlots precedes the start of a VMM whose memory can have more than 8 regions.
+	RequireMemorySlots()
 	SetConnectionGuard(guard ConnectionGuard)
 	// HasMissedDisconnect is that of Config.
 	HasMissedDisconnect() bool

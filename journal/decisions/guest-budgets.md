@@ -26,4 +26,4 @@ A ring that is corrupted before the driver starts never reaches the back end, an
 to attribute the failure to the VM, so that it is neither retried nor counted against the destination.
 
 Memory slots are not offered to QEMU's device. A QEMU that has missed a reconnect must send its whole table at each
-start, and with slots it would send only changes. That was reasoned, not run.
+start, and with slots it would send only changes. That was reasoned, not run. [Some libvirt domains](../bugs/libvirt/eighth-memory-region-loses-saved-domain.md) get slots all the same.

@@ -16,6 +16,9 @@ func (s *Set) EnableSaves(onOutdated func()) {
 	}
 }
 
+// RequireMemorySlots implements vmm.Disks.
+func (s *Set) RequireMemorySlots() { s.visitDevices((*blk.Device).RequireMemorySlots) }
+
 // RecordPause implements vmm.Disks.
 func (s *Set) RecordPause() { s.visitDevices((*blk.Device).RecordPause) }
 

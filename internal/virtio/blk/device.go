@@ -198,6 +198,12 @@ func (d *Device) SetLogShared() {
 	d.log.SetShared()
 }
 
+// RequireMemorySlots precedes the first connection of a front end whose memory can have more regions than one table. It outlasts the agent.
+func (d *Device) RequireMemorySlots() { d.log.RequireMemorySlots() }
+
+// NeedsMemorySlots reports whether RequireMemorySlots has been called.
+func (d *Device) NeedsMemorySlots() bool { return d.log.NeedsMemorySlots() }
+
 // IsLogShared reports whether SetLogShared was called, also by an earlier process.
 func (d *Device) IsLogShared() bool {
 	d.mutex.Lock()

@@ -1,11 +1,13 @@
 package blk_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/virtio/blk/blktest"
 )
@@ -158,6 +160,17 @@ func TestARestoreAcceptsRingsThatAGuestHasChangedWithoutItsDevice(t *testing.T) 
 		_, err := f.restoreGuest(f.device.ExportSavedState())
 		require.NoError(t, err, name)
 	}
+}
+
+func TestARestoreRefusesOlderMemoryWithoutAChecksum(t *testing.T) {
+	older, latest := newFixture(t), newFixture(t)
+	older.runRequest(blktest.NewRead(0, 0, blockBytes))
+	latest.runRequest(blktest.NewWrite(0, 0, fillBytes(2*blockBytes, 1)))
+	var violation error
+	if _, err := older.restoreGuest(saveKinds["after a crash of the agent"](latest)); err == nil {
+		violation = errors.New("the device has started with the rings of another boot")
+	}
+	knownissue.ExpectFailure(t, "relabeled-image-without-checksum", violation)
 }
 
 func TestATruncatedSavedStateIsRefused(t *testing.T) {

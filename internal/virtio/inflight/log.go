@@ -51,7 +51,7 @@ type logHeader struct {
 	queueSize  uint16
 	flags      atomic.Uint32
 
-	isRestorePending, isGuestPaused atomic.Bool
+	isRestorePending, isGuestPaused, needsMemorySlots atomic.Bool
 }
 
 // ErrIncompleteImport reports a log whose Import was interrupted.
@@ -144,6 +144,12 @@ func (l *Log) SetShared() {
 		l.header.flags.Or(flagShared | flagStartPending)
 	}
 }
+
+// NeedsMemorySlots reports whether RequireMemorySlots has been called. Export, Import and Clear leave that unchanged.
+func (l *Log) NeedsMemorySlots() bool { return l.header.needsMemorySlots.Load() }
+
+// RequireMemorySlots records that the guest's memory can have more regions than one table.
+func (l *Log) RequireMemorySlots() { l.header.needsMemorySlots.Store(true) }
 
 // IsStartPending reports whether neither SetStarted nor Clear has followed the first SetShared.
 func (l *Log) IsStartPending() bool { return l.hasFlag(flagStartPending) }

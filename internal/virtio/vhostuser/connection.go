@@ -168,7 +168,7 @@ func (c *connection) handleRequest(request, reply *message) error {
 	case setMemoryTable:
 		return c.setMemoryTable(request)
 	case getMaxMemorySlots:
-		reply.payload = encodeWords(maxMemorySlotCount)
+		reply.payload = encodeWords(uint64(c.getSlotCount()))
 	case addMemoryRegion, removeMemoryRegion:
 		return c.changeMemorySlot(request)
 	case setLogBase:
@@ -199,13 +199,20 @@ func (c *connection) handleRequest(request, reply *message) error {
 }
 
 // getProtocolFeatures offers memory slots only after SET_OWNER, which libblkio sends
-// first and QEMU's device afterwards. With slots, a QEMU that has missed a reconnect
-// would never send its memory again.
+// first and QEMU's device afterwards, or to a device that needs them. With slots, a QEMU that
+// has missed a reconnect, as those before 9.1 can, would never send its memory again.
 func (c *connection) getProtocolFeatures() uint64 {
-	if c.hasOwner {
+	if c.hasOwner || c.device.NeedsMemorySlots() {
 		return offeredProtocolFeatures | protocolMemorySlots
 	}
 	return offeredProtocolFeatures
+}
+
+func (c *connection) getSlotCount() int {
+	if c.device.NeedsMemorySlots() {
+		return maxDomainSlotCount
+	}
+	return maxMemorySlotCount
 }
 
 // setFeatures ignores unknown bits: QEMU passes on the transport's features too.
@@ -240,8 +247,8 @@ func (c *connection) changeMemorySlot(request *message) (err error) {
 	switch {
 	case request.code == removeMemoryRegion:
 		memory, err = previous.RemoveRegion(region)
-	case previous.CountRegions() >= maxMemorySlotCount:
-		err = fmt.Errorf("all %d memory slots are in use", maxMemorySlotCount)
+	case previous.CountRegions() >= c.getSlotCount():
+		err = fmt.Errorf("all %d memory slots are in use", c.getSlotCount())
 	default:
 		memory, err = previous.AddRegion(region, request.fds[0])
 	}
@@ -250,6 +257,14 @@ func (c *connection) changeMemorySlot(request *message) (err error) {
 	}
 	defer c.unmapUnused(previous, nil)
 	c.memory = memory
+	// QEMU splits or merges regions by removing them first, as when the firmware protects its memory.
+	if slices.ContainsFunc(c.rings, func(r ring) bool {
+		_, err := c.openRing(&r)
+		return r.isArmed && err != nil
+	}) {
+		c.suspendDevice()
+		return nil
+	}
 	return c.updateDevice()
 }
 

@@ -135,3 +135,22 @@ func TestMemorySlotsChangeWhileTheDeviceRuns(t *testing.T) {
 		q.waitForRequests(write)
 	}
 }
+
+func TestADeviceOutlastsTheReplacementOfItsRingsRegion(t *testing.T) {
+	q := &qemuScript{testVM: newVM(t, testGuestConfig), host: newHost(t, testGuestConfig, blktest.NewStorage())}
+	q.host.device.RequireMemorySlots()
+	q.frontend = q.host.dial()
+	replies := q.sendMessages([]message{{code: getProtocolFeatures}, {code: getMaxMemorySlots}})
+	require.NotZero(t, replies[getProtocolFeatures][0].getUint64(0)&protocolMemorySlots)
+	require.EqualValues(t, maxDomainSlotCount, replies[getMaxMemorySlots][0].getUint64(0))
+	requests := q.getStartMessages(q.getUsedIndexes())
+	region := &requests[slices.IndexFunc(requests, func(m message) bool { return m.code == setMemoryTable })]
+	region.code = addMemoryRegion
+	q.sendMessages(requests)
+	q.sendMessages([]message{
+		{code: removeMemoryRegion, payload: region.payload},
+		{code: addMemoryRegion, payload: encodeWords(0, 1<<40, 4096, 1<<40, 0), fds: q.setup.RegionFDs},
+		*region,
+	})
+	q.waitForRequests(q.submitWrite(0, 0, 1))
+}

@@ -8,7 +8,7 @@ import (
 )
 
 // Without an in-flight region, a front end that resets the device asks the next back end for one, which thus learns of the reset.
-const inertProtocolFeatures = protocolMultiqueue | protocolLogSharedMemory | protocolReplyAck | protocolConfig
+const inertProtocolFeatures = protocolMultiqueue | protocolLogSharedMemory | protocolReplyAck | protocolConfig | protocolMemorySlots
 
 // ServeInert answers a front end that has reconnected to a device, until the first error. It maps no memory
 // and starts no device, and the front end notices neither. It refuses the first connection of a device.
@@ -20,6 +20,8 @@ func ServeInert(socket *net.UnixConn) error {
 			reply.payload = encodeWords(virtqueue.FeatureVersion1 | backendFeatures)
 		case getProtocolFeatures:
 			reply.payload = encodeWords(inertProtocolFeatures)
+		case getMaxMemorySlots: // QEMU refuses a back end with fewer slots than it uses, or than the previous one had.
+			reply.payload = encodeWords(maxDomainSlotCount)
 		case getQueueCount:
 			reply.payload = encodeWords(uint64(len(bases)))
 		case setVringBase:
@@ -27,7 +29,7 @@ func ServeInert(socket *net.UnixConn) error {
 		case getVringBase:
 			index := uint8(request.getUint32(0))
 			reply.payload = encodeVringState(int(index), bases[index])
-		case getConfig, getInflightFD, getMaxMemorySlots, getVringBaseSkipDrain:
+		case getConfig, getInflightFD, getVringBaseSkipDrain:
 			return fmt.Errorf("%v needs a device", request.code)
 		default:
 			reply.payload = encodeWords(0)

@@ -123,6 +123,8 @@ const (
 	maxRegionCount     = 8
 	maxMemorySlotCount = 32
 	regionBytes        = 32
+	// maxDomainSlotCount covers the 256 memory devices and 128 NUMA nodes that QEMU allows.
+	maxDomainSlotCount = 509
 	// The payload of SET_VRING_KICK, SET_VRING_CALL and SET_VRING_ERR.
 	vringIndexMask = 0xff
 	vringFlagNoFD  = 0x100

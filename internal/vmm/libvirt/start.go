@@ -129,7 +129,9 @@ func (i *instance) claimForDomain(domain *domainxml.Domain, start *pendingStart)
 	}
 	i.driver.update(func() {
 		i.saved.UUID, i.saved.Name, i.saved.ImageID, i.saved.SocketsByLink = id, domain.Name, cmp.Or(imageID, i.saved.ImageID), map[string]string{}
-		i.saved.RestoredImageID = imageID
+		if i.saved.RestoredImageID = imageID; i.isUsable() && domain.CanExceedMemoryTable() {
+			i.config.Disks.RequireMemorySlots()
+		}
 		for index, disk := range i.config.Spec.Disks {
 			i.saved.SocketsByLink[domainxml.GetSocketPath(disk.Id)] = i.config.DiskSockets[index]
 		}

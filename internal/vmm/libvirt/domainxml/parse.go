@@ -108,6 +108,14 @@ func (d *Domain) CheckSpec(spec *apiv1.VmSpec) error {
 	return nil
 }
 
+// maxTableCellCount leaves half of a vhost-user memory table to the regions into which the firmware and the PCI hole split the cells.
+const maxTableCellCount = 4
+
+// CanExceedMemoryTable reports whether the domain's memory can have more than the 8 regions of that table, now or by a hot-plug.
+func (d *Domain) CanExceedMemoryTable() bool {
+	return d.MaximumMemory != nil || d.CPU != nil && d.CPU.Numa != nil && len(d.CPU.Numa.Cell) > maxTableCellCount
+}
+
 // FormatImageID returns the metadata element that GetImageID reads.
 func FormatImageID(imageID uint64) string { return fmt.Sprintf("<image>%016x</image>", imageID) }
 
