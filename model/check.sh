@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Verifies handoff.pml, forwarding.pml, libvirt.pml and savedimage.pml, and that each variant without one rule
+# Verifies each model in this directory, and that each variant without one rule
 # violates a property. With --large it also runs a search that needs minutes and 6 GiB.
 set -euo pipefail
 
@@ -12,14 +12,17 @@ model_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-# run_search EXPECTED OPTIONS... searches handoff.pml, forwarding.pml with -DFORWARDING, libvirt.pml with -DLIBVIRT
-# or savedimage.pml with -DSAVED_IMAGE, with the preprocessor OPTIONS. EXPECTED is "verified", or a pattern for the assertion that must fail.
+# run_search EXPECTED OPTIONS... searches handoff.pml, forwarding.pml with -DFORWARDING, libvirt.pml with -DLIBVIRT,
+# savedimage.pml with -DSAVED_IMAGE, controllerstop.pml with -DCONTROLLER_STOP or storestop.pml with -DSTORE_STOP,
+# with the preprocessor OPTIONS. EXPECTED is "verified", or a pattern for the assertion that must fail.
 run_search() {
   local expected=$1 directory result optimization=-O0 model=handoff.pml
   shift
   if [[ $1 == -DFORWARDING ]]; then model=forwarding.pml; fi
   if [[ $1 == -DLIBVIRT ]]; then model=libvirt.pml; fi
   if [[ $1 == -DSAVED_IMAGE ]]; then model=savedimage.pml; fi
+  if [[ $1 == -DCONTROLLER_STOP ]]; then model=controllerstop.pml; fi
+  if [[ $1 == -DSTORE_STOP ]]; then model=storestop.pml; fi
   if [[ $expected == verified ]]; then optimization=-O2; fi
   directory=$(mktemp -d "$work_directory/search.XXXXXX")
   cp "$model_directory"/*.pml "$directory"
@@ -80,5 +83,20 @@ image_has_last_write -DSAVED_IMAGE -DUNCHECKED_BOOT
 image_has_last_write -DSAVED_IMAGE -DUNCHECKED_SNAPSHOT
 image_has_last_write -DSAVED_IMAGE -DLAST_GRANT_FOR_REPORT
 witness_is_unreachable -DSAVED_IMAGE -DWITNESS_RESTORE
+verified -DCONTROLLER_STOP
+has_acknowledged_writes -DCONTROLLER_STOP -DNO_VOUCHER
+has_acknowledged_writes -DCONTROLLER_STOP -DANY_VOUCHER
+has_acknowledged_writes -DCONTROLLER_STOP -DKEEP_TOKEN
+has_acknowledged_writes -DCONTROLLER_STOP -DIGNORE_OTHER_START
+has_acknowledged_writes -DCONTROLLER_STOP -DIGNORE_LEADER
+has_acknowledged_writes -DCONTROLLER_STOP -DIGNORE_LOG_END
+witness_is_unreachable -DCONTROLLER_STOP -DWITNESS_RESTART
+verified -DSTORE_STOP
+has_acknowledged_writes -DSTORE_STOP -DNO_PEER
+has_acknowledged_writes -DSTORE_STOP -DNO_CONTROLLER
+has_acknowledged_writes -DSTORE_STOP -DKEEP_PEER_BOOT
+has_acknowledged_writes -DSTORE_STOP -DTRUST_RESTORED_CONTROLLER
+has_acknowledged_writes -DSTORE_STOP -DIGNORE_LOG_END
+witness_is_unreachable -DSTORE_STOP -DWITNESS_RESTART
 SEARCHES
 } | xargs -L 1 -P "$(nproc)" bash -c 'run_search "$@"' run_search

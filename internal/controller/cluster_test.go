@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -58,7 +59,9 @@ func runController(pkiDirectory string) error {
 	if err := flags.Parse(os.Args[1:]); err != nil {
 		return err
 	}
-	return controller.Run(context.Background(), config)
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	return controller.Run(ctx, config)
 }
 
 // process is a controller in a process of its own. It restarts after an exit that kill did not cause.
@@ -105,11 +108,16 @@ func (p *process) signal(signal syscall.Signal) {
 	_ = p.running.Process.Signal(signal)
 }
 
-func (p *process) kill() {
+func (p *process) kill() { p.end(syscall.SIGKILL) }
+
+// stop is an orderly stop.
+func (p *process) stop() { p.end(syscall.SIGTERM) }
+
+func (p *process) end(endSignal syscall.Signal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.running != nil {
-		_ = p.running.Process.Kill()
+		_ = p.running.Process.Signal(endSignal)
 		p.running = nil
 		<-p.exited
 	}

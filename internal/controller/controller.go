@@ -48,7 +48,11 @@ type daemon struct {
 	config Config
 	signer vdisk.Signer
 	// member is nil with an external etcd.
-	member          *etcd.Member
+	member *etcd.Member
+	// continuity is nil with the embedded etcd.
+	continuity *etcd.ContinuityMonitor
+	// gateway is nil until etcd has started.
+	gateway         *gateway.Gateway
 	service         *leader.Service
 	attemptObserver *metrics.AttemptObserver
 }
@@ -93,6 +97,9 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	nodeGateway := gateway.New(gateway.Config{
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
 	})
+	if d.gateway = nodeGateway; d.member != nil {
+		nodeGateway.SetFollowedPosition(d.member.ResumedPosition)
+	}
 	d.service = &leader.Service{Name: name, Election: election, Credentials: config.Credentials}
 	options := config.Transport.WithRevokedPeers().GetServerOptions(clientRoles...)
 	options = append(options, listGuardOptions(config.Logger, config.Credentials.GetRevocations())...)
@@ -144,7 +151,12 @@ func (d *daemon) openEtcd(ctx context.Context, listener net.Listener) (client *c
 		if client, err = etcd.DialExternal(config.Credentials, config.EtcdEndpoints); err != nil {
 			return nil, nil, fmt.Errorf("connect to --etcd-endpoints: %w", err)
 		}
-		return client, func() { client.Close() }, nil
+		monitorCtx, cancel := context.WithCancel(ctx)
+		d.continuity = etcd.StartContinuityMonitor(monitorCtx, client)
+		return client, func() {
+			cancel()
+			client.Close()
+		}, nil
 	}
 	d.member, err = etcd.StartMember(ctx, etcd.MemberConfig{
 		Credentials: config.Credentials, Transport: config.Transport, Logger: config.Logger, ControllerAddress: config.Advertise,
@@ -155,7 +167,13 @@ func (d *daemon) openEtcd(ctx context.Context, listener net.Listener) (client *c
 	if err != nil {
 		return nil, nil, err
 	}
-	return d.member.Client, d.member.Close, nil
+	return d.member.Client, func() {
+		if ctx.Err() != nil && d.gateway != nil {
+			d.member.Stop(d.gateway.GetFollowedPosition())
+		} else {
+			d.member.Close()
+		}
+	}, nil
 }
 
 // runTerms alternates between following and leading. A deposed leader drops
@@ -168,6 +186,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		if err != nil {
 			return err
 		}
+		term.ContinuousTerms = d.continuity.ListContinuousTerms(ctx, term.Number)
 		startTime, recordCount := time.Now(), len(records)
 		current := leader.New(d.service.Name, term, records, d.member.ListNames())
 		current.ShareRevocations(config.Credentials.GetRevocations(), d.signer)

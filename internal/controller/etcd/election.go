@@ -297,7 +297,11 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	state.revision = response.Header.Revision
+	if state.revision = response.Header.Revision; len(response.Kvs) == 0 {
+		if err := refuseSharedEtcd(ctx, e.client); err != nil {
+			return nil, err
+		}
+	}
 	for firstKey, isLastPage := keyPrefix, false; ; isLastPage = !response.More {
 		for _, entry := range response.Kvs {
 			if err := state.apply(string(entry.Key), entry.Value, entry.ModRevision); err != nil {

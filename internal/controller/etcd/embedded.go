@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc"
 
 	"drainless/internal/platform/filelock"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -72,10 +73,12 @@ type MemberConfig struct {
 
 // Member is an embedded etcd member. It has no client port: its only client is in this process.
 type Member struct {
-	Client        *clientv3.Client
-	etcd          *server
-	config        MemberConfig
-	directoryLock *os.File
+	Client *clientv3.Client
+	// ResumedPosition is the argument of the previous process's Stop, if no other process can have run since. Otherwise it is nil.
+	ResumedPosition *nodepb.LogPosition
+	etcd            *server
+	config          MemberConfig
+	directoryLock   *os.File
 	// peerAddresses is keyed by member name.
 	peerAddresses    map[string]string
 	replacementMutex sync.Mutex
@@ -112,8 +115,9 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 	}
 	etcdConfig := newEtcdConfig(config, peerAddresses)
 	var admittedID uint64
+	var resumed *stopRecord
 	if len(peerAddresses) > 1 {
-		if admittedID, err = prepareToJoin(ctx, config, peerAddresses, etcdConfig); err != nil {
+		if admittedID, resumed, err = prepareToJoin(ctx, config, peerAddresses, etcdConfig); err != nil {
 			return nil, err
 		}
 	}
@@ -126,6 +130,9 @@ func startEtcd(ctx context.Context, config MemberConfig, peerAddresses map[strin
 		return nil, fmt.Errorf("start etcd in %s: %w", etcdConfig.Dir, err)
 	}
 	member := &Member{Client: v3client.New(etcd.Server), etcd: etcd, config: config, peerAddresses: peerAddresses}
+	if resumed != nil {
+		member.ResumedPosition = resumed.FollowedPosition
+	}
 	// A stale peer may have begun to answer since waitForStalePeers.
 	hasReplacedID := admittedID != 0 && uint64(etcd.Server.MemberID()) != admittedID
 	if hasReplacedID {
@@ -158,10 +165,26 @@ func (m *Member) Stopped() <-chan struct{} { return m.etcd.Server.StopNotify() }
 // Close stops the member. It does not wait to hand over etcd's leadership, since
 // its peers may be stopping too.
 func (m *Member) Close() {
+	m.stopEtcd()
+	m.directoryLock.Close()
+}
+
+// Stop is Close for an orderly stop. If that ends etcd's quorum, the next process need not wait for the absent members.
+func (m *Member) Stop(followedPosition *nodepb.LogPosition) {
+	defer m.directoryLock.Close()
+	peerNames := m.listPeersThatLoseQuorum()
+	if m.stopEtcd(); len(peerNames) == 0 {
+		return
+	}
+	if err := m.saveStopRecord(peerNames, followedPosition); err != nil {
+		m.config.Logger.Warn("the next start of this controller needs an etcd leader, or an answer from every other controller", "error", err)
+	}
+}
+
+func (m *Member) stopEtcd() {
 	m.Client.Close()
 	m.etcd.Server.HardStop()
 	m.etcd.Close()
-	m.directoryLock.Close()
 }
 
 // DialExternal returns a client for an etcd that presents a certificate of the controller role.

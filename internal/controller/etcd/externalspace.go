@@ -70,7 +70,7 @@ func (e *Election) reclaimExternalSpace(ctx context.Context) error {
 	defer cancel()
 	revision, err := checkSoleUser(ctx, e.client)
 	if err != nil {
-		return err
+		return fmt.Errorf("the controllers leave its history and its alarms alone: %w", err)
 	}
 	if _, err := e.client.Compact(ctx, revision, clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
 		return fmt.Errorf("compact revision %d: %w", revision, err)
@@ -97,6 +97,17 @@ func (e *Election) reclaimExternalSpace(ctx context.Context) error {
 	}
 }
 
+var errShared = errors.New("etcd has keys of another program")
+
+// refuseSharedEtcd keeps new records out of an etcd in which the controllers could never free space.
+func refuseSharedEtcd(ctx context.Context, client *clientv3.Client) error {
+	_, err := checkSoleUser(ctx, client)
+	if errors.Is(err, errShared) {
+		return unreadableError{fmt.Errorf("--etcd-endpoints: %w, so the controllers could not free space in it; give them an etcd of their own, or omit the flag", err)}
+	}
+	return err
+}
+
 // checkSoleUser returns the current revision, or an error if etcd has a key of another program, which may need the history.
 func checkSoleUser(ctx context.Context, client *clientv3.Client) (revision int64, err error) {
 	for _, keyRange := range [][2]string{{"\x00", restoredKey}, {restoredKey + "\x00", keyPrefix}, {clientv3.GetPrefixRangeEnd(keyPrefix), "\x00"}} {
@@ -107,7 +118,7 @@ func checkSoleUser(ctx context.Context, client *clientv3.Client) (revision int64
 			return 0, fmt.Errorf("count the keys of other programs: %w", err)
 		}
 		if response.Count > 0 {
-			return 0, errors.New("it has keys of another program, so the controllers leave its history and its alarms alone")
+			return 0, errShared
 		}
 		revision = response.Header.Revision
 	}

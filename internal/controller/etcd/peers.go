@@ -30,6 +30,7 @@ type server struct {
 	// peerListener is nil for a single member.
 	peerListener net.Listener
 	peerServer   *http.Server
+	stopTokens   stopTokens
 }
 
 func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (s *server, err error) {
@@ -55,10 +56,12 @@ func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (
 	if hasPeers {
 		handler := http.NewServeMux()
 		handler.Handle("/", etcdhttp.NewPeerHandler(s.GetLogger(), s.Server))
+		s.stopTokens.byName = map[string]heldToken{}
+		handler.HandleFunc(stopPath, s.serveStop)
 		handler.HandleFunc(statePath, func(writer http.ResponseWriter, request *http.Request) {
 			serveState(writer, memberState{
 				LogEnd:    slices.MaxFunc([]*logEntry{logEnd, s.getAppliedEntry()}, compareEntries),
-				IsRunning: true, HasLeader: s.confirmLeader(request.Context()),
+				IsRunning: true, HasStopToken: s.stopTokens.redeemToken(request), HasLeader: s.confirmLeader(request.Context()),
 			})
 		})
 		s.peerServer.Handler = handler

@@ -73,31 +73,30 @@ func isMemberReplaced(ctx context.Context, config MemberConfig, peerAddresses ma
 }
 
 // prepareToJoin returns once etcd may start, and sets the cluster with which it must.
-// admittedID is zero unless the peers have given this member a new identity.
-func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[string]string, etcdConfig *embed.Config) (admittedID uint64, err error) {
+// admittedID is zero unless the peers have given this member a new identity. resumed is the result of waitUntilVoteIsSafe.
+func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[string]string, etcdConfig *embed.Config) (admittedID uint64, resumed *stopRecord, err error) {
 	directory := getEtcdDirectory(config)
 	markerPath := filepath.Join(directory, rolledBackFile)
 	if _, err := os.Stat(markerPath); err == nil {
 		config.Logger.Warn("the etcd member was rolled back; discarding it and joining again", "directory", directory)
 		if err := errors.Join(os.RemoveAll(datadir.ToMemberDir(directory)), os.Remove(markerPath)); err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+		return 0, nil, err
 	}
 	isEmpty, logEnd := !wal.Exist(datadir.ToWALDir(directory)), readLogEnd(config)
 	wait := newStartWait(config)
 	defer wait.close()
 	releasePeerAddress, err := holdPeerAddress(ctx, config, peerAddresses[config.Credentials.Identity().Name], isEmpty, logEnd, wait)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	defer releasePeerAddress()
 	if !isEmpty {
-		if etcdConfig.ClusterState = embed.ClusterStateFlagExisting; config.AcceptsOldRecords {
-			return 0, nil
-		}
-		return 0, waitUntilVoteIsSafe(ctx, config, peerAddresses, logEnd, wait)
+		etcdConfig.ClusterState = embed.ClusterStateFlagExisting
+		resumed, err = waitUntilVoteIsSafe(ctx, config, peerAddresses, logEnd, wait)
+		return 0, resumed, err
 	}
 
 	for ctx.Err() == nil {
@@ -105,18 +104,18 @@ func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[s
 		if len(members) > 0 {
 			etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, formatInitialCluster(members, etcdConfig)
 			admittedID = findMemberID(members, etcdConfig.AdvertisePeerUrls[0].String())
-			return admittedID, waitForStalePeers(ctx, config, peerAddresses, admittedID, wait)
+			return admittedID, nil, waitForStalePeers(ctx, config, peerAddresses, admittedID, wait)
 		}
 		if err == nil {
-			return 0, nil
+			return 0, nil, nil
 		}
 		if err := wait.reportCause(fmt.Errorf("the data directory is empty; waiting for the other members of --etcd-cluster, "+
 			"which may have the records; start them, or restore a backup on every controller: %w", err)); err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 		_ = clock.Sleep(ctx, retryDelay)
 	}
-	return 0, ctx.Err()
+	return 0, nil, ctx.Err()
 }
 
 // findMemberID returns the id of the member at peerURL, or zero.
@@ -181,7 +180,7 @@ func negotiateMembership(ctx context.Context, config MemberConfig, peerAddresses
 		peerIndex := slices.IndexFunc(members, func(member peerMember) bool {
 			return member.Name == name && !member.IsLearner && len(member.ClientURLs) > 0
 		})
-		if state, _ := fetchState(ctx, config, name, address); peerIndex < 0 {
+		if state, _ := fetchState(ctx, config, name, address, ""); peerIndex < 0 {
 			err = errors.New("it has not joined its cluster")
 		} else if ownIndex < 0 && state.LogEnd == nil {
 			err = errors.New("its release would lose the quorum by adding a member; upgrade it first")

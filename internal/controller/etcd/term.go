@@ -40,6 +40,8 @@ var ErrDeposed = errors.New("another controller is the leader")
 type Term struct {
 	// Number is higher than that of every earlier term.
 	Number uint64
+	// ContinuousTerms is witness.Config.ContinuousTerms.
+	ContinuousTerms []uint64
 
 	election      *Election
 	sequence      uint64

@@ -21,6 +21,7 @@ import (
 // A rolled-back member and one that lags are a quorum without the confirmed records, and Raft
 // would then overwrite the member that has them. So while etcd has no leader, a member starts only
 // if every other one answers, and only if it cannot be part of a quorum that lacks the longest log.
+// A current stopRecord replaces both conditions.
 
 // statePath is where a peer port serves its memberState.
 const statePath = "/drainless-state"
@@ -44,34 +45,53 @@ type memberState struct {
 	IsRunning bool
 	// HasLeader is set only if a quorum has just confirmed that leader.
 	HasLeader bool
+	// HasStopToken answers a request that presents the token of a stopRecord.
+	HasStopToken bool `json:",omitempty"`
 }
 
 func serveState(writer http.ResponseWriter, state memberState) {
 	_ = json.NewEncoder(writer).Encode(state) // The peer asks again.
 }
 
-// readLogEnd returns the last entry of a stopped member, or nil if it has no readable log.
-func readLogEnd(config MemberConfig) *logEntry {
+// storedLog is what a stopped member has promised to its peers.
+type storedLog struct {
+	End        logEntry
+	Term, Vote uint64
+}
+
+func readStoredLog(config MemberConfig) (storedLog, error) {
 	directory := datadir.ToWALDir(getEtcdDirectory(config))
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
 	if err != nil || len(snapshots) == 0 {
-		return nil
+		return storedLog{}, cmp.Or(err, wal.ErrSnapshotNotFound)
 	}
 	snapshot := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), directory, snapshot)
 	if err != nil {
-		return nil
+		return storedLog{}, err
 	}
 	defer log.Close()
-	if _, _, entries, err := log.ReadAll(); err == nil && len(entries) > 0 {
-		last := entries[len(entries)-1]
-		return &logEntry{Term: last.GetTerm(), Index: last.GetIndex()}
+	stored := storedLog{End: logEntry{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}}
+	if _, state, entries, err := log.ReadAll(); err == nil {
+		if stored.Term, stored.Vote = state.GetTerm(), state.GetVote(); len(entries) > 0 {
+			last := entries[len(entries)-1]
+			stored.End = logEntry{Term: last.GetTerm(), Index: last.GetIndex()}
+		}
 	}
-	return &logEntry{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+	return stored, nil
 }
 
-func fetchState(ctx context.Context, config MemberConfig, name, address string) (state memberState, err error) {
-	body, err := fetchPeerPath(ctx, config.Credentials, name, address, statePath)
+// readLogEnd returns the last entry of a stopped member, or nil if it has no readable log.
+func readLogEnd(config MemberConfig) *logEntry {
+	log, err := readStoredLog(config)
+	if err != nil {
+		return nil
+	}
+	return &log.End
+}
+
+func fetchState(ctx context.Context, config MemberConfig, name, address, query string) (state memberState, err error) {
+	body, err := fetchPeerPath(ctx, config.Credentials, name, address, statePath+query)
 	if err == nil {
 		err = json.Unmarshal(body, &state)
 	}
@@ -79,7 +99,7 @@ func fetchState(ctx context.Context, config MemberConfig, name, address string) 
 }
 
 // fetchStates returns the states of the peers that answer. It stops at the first that has a leader.
-func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (states map[string]memberState, hasLeader bool) {
+func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[string]string, query string) (states map[string]memberState, hasLeader bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	states = map[string]memberState{}
@@ -87,7 +107,7 @@ func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[str
 	var requests sync.WaitGroup
 	for name, address := range listPeers(config, peerAddresses) {
 		requests.Go(func() {
-			if state, err := fetchState(ctx, config, name, address); err == nil {
+			if state, err := fetchState(ctx, config, name, address, query); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if states[name] = state; state.HasLeader {
@@ -102,20 +122,28 @@ func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[str
 }
 
 // waitUntilVoteIsSafe returns once the member whose log ends at logEnd may start.
-func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *logEntry, wait *startWait) error {
+// resumed is the stop record that has permitted it, if one has.
+func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *logEntry, wait *startWait) (resumed *stopRecord, err error) {
+	record := readStopRecord(config)
+	query := record.encodeQuery()
 	ownName, names := config.Credentials.Identity().Name, slices.Sorted(maps.Keys(peerAddresses))
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, 4*retryDelay) {
-		states, hasLeader := fetchStates(ctx, config, peerAddresses)
+		states, hasLeader := fetchStates(ctx, config, peerAddresses, query)
+		if record.isCurrent(states, len(names)) {
+			config.Logger.Info("this controller has not run since its orderly stop, so it votes without the absent ones", "confirmed_by", record.PeerNames)
+			return record, nil
+		}
 		states[ownName] = memberState{LogEnd: logEnd}
 		cause := checkVote(ownName, names, states)
-		if hasLeader || cause == nil {
-			return nil
+		// AcceptsOldRecords asks once, so that the peers discard any token of this member.
+		if hasLeader || cause == nil || config.AcceptsOldRecords {
+			return nil, nil
 		}
 		if err := wait.reportCause(cause); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return ctx.Err()
+	return nil, ctx.Err()
 }
 
 // checkVote returns why the member ownName may not start while etcd has no leader. names is sorted, and states has those that answer.

@@ -78,6 +78,14 @@ func (s *session[Message, Command]) advancePosition(link *leaderLink) *nodepb.Lo
 	return position
 }
 
+// GetFollowedPosition returns the last witnessed position that any leader has sent, or nil.
+func (g *Gateway) GetFollowedPosition() *nodepb.LogPosition { return g.followedPosition.Load() }
+
+// SetFollowedPosition gives a Gateway that does not run yet the position of the process whose etcd member it continues.
+func (g *Gateway) SetFollowedPosition(position *nodepb.LogPosition) {
+	g.followedPosition.Store(position)
+}
+
 // takesHellos is false while the leader's records are closed.
 func (l *leaderLink) takesHellos() bool {
 	return !l.leadership.GetTakesPositionReports() || l.witnessedPosition.Load() != nil

@@ -97,7 +97,9 @@ func New(name string, term *etcd.Term, records []record.Record, voters []string)
 		watchers: map[core.Topic]map[chan struct{}]struct{}{}, sessionTable: newSessionTable(),
 		trackedLinks: map[*gatewayLink]struct{}{}, reportedStreams: map[witness.Session]reportedStream{}, revocations: loadRevocations(records),
 	}
-	l.tracker = witness.New(witness.Config{Lineage: term.GetLineage(), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Voters: voters}, l.startTime)
+	l.tracker = witness.New(witness.Config{
+		Lineage: term.GetLineage(), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Voters: voters, ContinuousTerms: term.ContinuousTerms,
+	}, l.startTime)
 	l.publishTracker()
 	sink{l}.Write(nil) // The last writes of the previous term may lack a witness.
 	return l

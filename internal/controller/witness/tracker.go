@@ -50,6 +50,8 @@ type Config struct {
 	// Voters names the voting members of the embedded etcd. It is empty with an external
 	// etcd, which can be restored beneath running controllers.
 	Voters []string
+	// ContinuousTerms has the terms since one of whose commits an external etcd has lost no write.
+	ContinuousTerms []uint64
 }
 
 type phase uint8
@@ -86,6 +88,8 @@ type Tracker struct {
 	refusalTime time.Time
 
 	continuousControllers, controllerMachines map[string]bool
+	// isEtcdContinuous is set once one of Config.ContinuousTerms is known to have had open records.
+	isEtcdContinuous bool
 }
 
 // New returns the Tracker of a term that began at now.
@@ -106,6 +110,7 @@ func (t *Tracker) SetTime(now time.Time) { t.now = now }
 func (t *Tracker) RecordController(controller Controller) {
 	position := controller.FollowedPosition
 	t.continuousControllers[controller.Name] = position.GetRecordsId() == t.lineage.RecordsId && CheckPosition(t.lineage, position, t.now) == nil
+	t.isEtcdContinuous = t.isEtcdContinuous || t.continuousControllers[controller.Name] && slices.Contains(t.config.ContinuousTerms, position.GetLeaderTerm())
 	t.controllerMachines[controller.MachineID] = controller.MachineID != ""
 	t.settle()
 }
@@ -166,7 +171,7 @@ func (t *Tracker) settle() {
 		return
 	}
 	witnesses := t.lineage.Witnesses
-	isContinuous := t.hasContinuousMajority() && !slices.ContainsFunc(witnesses, t.hasDisagreed)
+	isContinuous := (t.isEtcdContinuous || t.hasContinuousMajority()) && !slices.ContainsFunc(witnesses, t.hasDisagreed)
 	isContinuous = isContinuous || testhook.IsMutated(testhook.OpenOnOneWitness) && slices.ContainsFunc(witnesses, t.isAgreeing)
 	if t.phase == phaseClosed && (isContinuous || countFunc(witnesses, t.isAgreeing) == len(witnesses)) {
 		t.phase = phaseOpening

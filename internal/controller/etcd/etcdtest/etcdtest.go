@@ -113,6 +113,9 @@ func (s *Server) startMember() {
 	s.etcd, s.Address = etcd, etcd.Clients[0].Addr().String()
 }
 
+// IsLeader reports whether the member is the leader of its cluster.
+func (s *Server) IsLeader() bool { return s.etcd.Server.Leader() == s.etcd.Server.MemberID() }
+
 // Restart stops the member, calls whileDown, and starts it on the same data.
 func (s *Server) Restart(whileDown func()) {
 	s.etcd.Server.HardStop()

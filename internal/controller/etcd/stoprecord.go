@@ -1,0 +1,190 @@
+package etcd
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"drainless/internal/platform/atomicfile"
+	"drainless/internal/platform/clock"
+	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
+)
+
+// A member whose orderly stop ends the quorum leaves a token with each remaining peer, and a stop record in its
+// directory. Every other way to start asks one of those peers or needs it in a quorum, and either discards its token.
+// So while they all have the token, no process of the member has run since, and the recorded log is its latest.
+// model/controllerstop.pml checks this with rollbacks and copied directories.
+
+const (
+	stopRecordFile = "stop-record"
+	// stopPath is where a peer port takes the token of a member that has stopped.
+	stopPath = "/drainless-stop"
+	// The query parameters of stopPath and statePath.
+	tokenParameter, processParameter = "token", "process"
+	// leaderLossTimeout exceeds the time in which a member notices that etcd has no quorum.
+	leaderLossTimeout = 3 * time.Second
+)
+
+type stopRecord struct {
+	Token     string
+	PeerNames []string
+	Log       storedLog
+	// FollowedPosition is the last witnessed position that the stopped process was told, or nil.
+	FollowedPosition *nodepb.LogPosition
+}
+
+func getStopRecordPath(config MemberConfig) string {
+	return filepath.Join(getEtcdDirectory(config), stopRecordFile)
+}
+
+// readStopRecord returns nil unless the directory has a record that describes its log.
+func readStopRecord(config MemberConfig) *stopRecord {
+	record := &stopRecord{}
+	contents, err := os.ReadFile(getStopRecordPath(config))
+	if err != nil || json.Unmarshal(contents, record) != nil {
+		return nil
+	}
+	if log, err := readStoredLog(config); err != nil || log != record.Log {
+		return nil
+	}
+	return record
+}
+
+// encodeQuery returns the query with which one process presents the token. r may be nil.
+func (r *stopRecord) encodeQuery() string {
+	if r == nil {
+		return ""
+	}
+	return "?" + url.Values{tokenParameter: {r.Token}, processParameter: {rand.Text()}}.Encode()
+}
+
+// isCurrent reports whether the peers of the record, which are a quorum with this member, all have its token. r may be nil.
+func (r *stopRecord) isCurrent(states map[string]memberState, memberCount int) bool {
+	return r != nil && len(r.PeerNames) >= memberCount/2 && !slices.ContainsFunc(r.PeerNames, func(name string) bool { return !states[name].HasStopToken })
+}
+
+// listPeersThatLoseQuorum returns the peers that answer, if they have a quorum only with this member, and otherwise nil.
+func (m *Member) listPeersThatLoseQuorum() []string {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var names []string
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for name, address := range listPeers(m.config, m.peerAddresses) {
+		requests.Go(func() {
+			if members, _ := fetchMembers(ctx, m.config.Credentials, name, address); len(members) > 0 {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if names = append(names, name); len(names) > len(m.peerAddresses)/2 {
+					cancel()
+				}
+			}
+		})
+	}
+	// The argument needs --etcd-cluster to list exactly etcd's members.
+	if requests.Wait(); len(names) != len(m.peerAddresses)/2 || !slices.Equal(slices.Sorted(slices.Values(m.ListNames())), slices.Sorted(maps.Keys(m.peerAddresses))) {
+		return nil
+	}
+	return names
+}
+
+// saveStopRecord follows the member's last write.
+func (m *Member) saveStopRecord(peerNames []string, followedPosition *nodepb.LogPosition) (err error) {
+	record := stopRecord{Token: rand.Text(), PeerNames: peerNames, FollowedPosition: followedPosition}
+	if record.Log, err = readStoredLog(m.config); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), leaderLossTimeout)
+	defer cancel()
+	var requests errgroup.Group
+	for _, name := range peerNames {
+		requests.Go(func() error {
+			for {
+				body, err := fetchPeerPath(ctx, m.config.Credentials, name, m.peerAddresses[name], stopPath+record.encodeQuery())
+				if string(body) == record.Token {
+					return nil
+				}
+				if err != nil || string(body) != hasLeaderAnswer || clock.Sleep(ctx, retryDelay) != nil {
+					return errors.Join(fmt.Errorf("controller %s has not taken the stop token", name), err)
+				}
+			}
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return err
+	}
+	contents, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return atomicfile.ReplaceDurably(getStopRecordPath(m.config), atomicfile.WriteBytes(contents))
+}
+
+// hasLeaderAnswer is the body with which stopPath asks for another try.
+const hasLeaderAnswer = "etcd has a leader"
+
+// stopTokens has the tokens of a running member's peers. It is never saved.
+type stopTokens struct {
+	mutex  sync.Mutex
+	byName map[string]heldToken
+}
+
+type heldToken struct {
+	value string
+	// process is the first that has presented the token.
+	process string
+	// leaderElected is closed once this member has had a leader.
+	leaderElected <-chan struct{}
+}
+
+// getPeerName returns the name in the certificate, which the listener has verified.
+func getPeerName(request *http.Request) string {
+	identity, _ := pki.ParseIdentity(request.TLS.PeerCertificates[0])
+	return identity.Name
+}
+
+func (s *server) serveStop(writer http.ResponseWriter, request *http.Request) {
+	token := heldToken{value: request.FormValue(tokenParameter), leaderElected: s.Server.LeaderChangedNotify()}
+	writer.Header().Set("Content-Type", "text/plain")
+	if s.Server.Leader() != 0 {
+		fmt.Fprint(writer, hasLeaderAnswer)
+		return
+	}
+	s.stopTokens.mutex.Lock()
+	defer s.stopTokens.mutex.Unlock()
+	s.stopTokens.byName[getPeerName(request)] = token
+	fmt.Fprint(writer, token.value)
+}
+
+// redeemToken reports whether request is from the only process of its member that has asked since that member's stop.
+// A request from any other process discards the token.
+func (t *stopTokens) redeemToken(request *http.Request) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	name, process := getPeerName(request), request.FormValue(processParameter)
+	token, isValid := t.byName[name]
+	select {
+	case <-token.leaderElected:
+		isValid = false
+	default:
+		isValid = isValid && token.value == request.FormValue(tokenParameter) && (token.process == "" || token.process == process)
+	}
+	if delete(t.byName, name); isValid {
+		token.process = process
+		t.byName[name] = token
+	}
+	return isValid
+}

@@ -1,0 +1,130 @@
+package controller_test
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/controller/etcd/etcdtest"
+	"drainless/internal/testing/simhost"
+)
+
+// copyDirectory returns a function that puts the present contents of directory back.
+func copyDirectory(t *testing.T, directory string) (rollBack func()) {
+	snapshot := t.TempDir()
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(directory)))
+	return func() {
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.CopyFS(directory, os.DirFS(snapshot)))
+	}
+}
+
+func startClusterWithDeadController(t *testing.T) *cluster {
+	c := startCluster(t, 3, 1)
+	c.waitForWitnesses(storeNames...)
+	c.controllers[2].kill()
+	c.createDisk("first")
+	return c
+}
+
+func TestOrderlyRestartsBesideADeadControllerNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithDeadController(t)
+	generation := c.getRecords().Generation
+	for index, name := range []string{"second", "third"} {
+		c.controllers[index].stop()
+		if index == 0 {
+			// It is still a recorded witness, so only the resumed position opens the records.
+			c.updateStores((*simhost.Store).Kill, "store-2")
+		}
+		c.controllers[index].start()
+		require.Contains(t, c.listDiskNames(), "first")
+		c.updateStores((*simhost.Store).Start, "store-2")
+		c.createDisk(name)
+	}
+	require.Equal(t, []string{"first", "second", "third"}, c.listDiskNames())
+	require.Equal(t, generation, c.getRecords().Generation)
+}
+
+func TestCopyOfAStopRecordPermitsNoVote(t *testing.T) {
+	t.Parallel()
+	for name, runAfterCopy := range map[string]func(*cluster){
+		"its successor has run": func(c *cluster) {
+			c.controllers[0].start()
+			c.createDisk("second")
+			c.controllers[0].kill()
+		},
+		"an older directory has asked": func(c *cluster) {
+			require.NoError(c.t, os.Remove(c.controllers[0].dataDirectory+"/etcd/stop-record"))
+			c.controllers[0].start()
+			c.waitForLog(c.controllers[0], "start controller-2,")
+			c.controllers[0].kill()
+			require.NoError(c.t, c.controllers[0].log.Truncate(0))
+		},
+		"the peer has had a leader": func(c *cluster) {
+			c.restartWithOldRecords(c.controllers[2:])
+			c.createDisk("second")
+			c.controllers[2].kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithDeadController(t)
+			restarted := c.controllers[0]
+			restarted.stop()
+			require.FileExists(t, restarted.dataDirectory+"/etcd/stop-record")
+			rollBack := copyDirectory(t, restarted.dataDirectory)
+			runAfterCopy(c)
+			rollBack()
+			restarted.start()
+			c.waitForLog(restarted, "start controller-2,")
+		})
+	}
+}
+
+func startClusterWithEtcdMembers(t *testing.T) (*cluster, []*etcdtest.Server) {
+	c := newCluster(t)
+	members := etcdtest.StartCluster(t, c.authority, reserveAddress(t), reserveAddress(t), reserveAddress(t))
+	c.etcd, c.otherEndpoints = members[0], []string{members[1].Address, members[2].Address}
+	c.startNodes(3, 1)
+	c.waitForWitnesses(storeNames...)
+	c.createDisk("first")
+	return c, members
+}
+
+func TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine(t *testing.T) {
+	c, members := startClusterWithEtcdMembers(t)
+	generation, leader := c.getRecords().Generation, c.findLeader()
+	members[slices.IndexFunc(members, func(member *etcdtest.Server) bool { return !member.IsLeader() })].Restart(func() {
+		leader.kill()
+		c.updateStores((*simhost.Store).Kill, "store-1")
+		require.Equal(t, []string{"first"}, c.listDiskNames())
+		require.Equal(t, generation, c.getRecords().Generation)
+	})
+}
+
+func TestRestartOfAnExternalEtcdAtAFailoverNeedsEveryWitness(t *testing.T) {
+	c := startClusterWithExternalEtcd(t, 3)
+	c.waitForWitnesses(storeNames...)
+	leader := c.findLeader()
+	c.etcd.Restart(func() {
+		leader.kill()
+		c.updateStores((*simhost.Store).Kill, "store-1")
+	})
+	c.waitForCordonError("store node store-1 is absent")
+}
+
+func TestNewClusterRefusesASharedEtcd(t *testing.T) {
+	c := newCluster(t)
+	c.etcd = etcdtest.Start(t, c.authority, reserveAddress(t))
+	c.etcd.PutKey("/other-program", 1)
+	p := c.addController()
+	command := exec.CommandContext(c.ctx, os.Args[0], "--listen", p.address, "--etcd-endpoints", c.etcd.Address)
+	command.Env = append(os.Environ(), pkiVariable+"="+p.pkiDirectory)
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "has keys of another program, so the controllers could not free space")
+}
