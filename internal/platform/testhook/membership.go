@@ -16,6 +16,7 @@ const (
 	DropOwnerWitness    Mutation = "drop-owner-witness"
 	DropLearnerWitness  Mutation = "drop-learner-witness"
 	DropVerification    Mutation = "drop-verification"
+	KeepStopRecord      Mutation = "keep-stop-record"
 	KeepOldGeneration   Mutation = "keep-old-generation"
 	DropGenerationFence Mutation = "drop-generation-fence"
 )

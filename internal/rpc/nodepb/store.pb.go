@@ -2055,8 +2055,10 @@ type AdmitStore struct {
 	CanListFormerReplicas bool `protobuf:"varint,10,opt,name=can_list_former_replicas,json=canListFormerReplicas,proto3" json:"can_list_former_replicas,omitempty"`
 	// The node's segments whose recorded configuration is newer than that of its Hello.
 	OutdatedSegments []*SegmentVersion `protobuf:"bytes,21,rep,name=outdated_segments,json=outdatedSegments,proto3" json:"outdated_segments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last boot of the node that any leader has admitted before this Hello, or zero if that is uncertain.
+	PreviousBootId uint64 `protobuf:"fixed64,30,opt,name=previous_boot_id,json=previousBootId,proto3" json:"previous_boot_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdmitStore) Reset() {
@@ -2122,6 +2124,13 @@ func (x *AdmitStore) GetOutdatedSegments() []*SegmentVersion {
 		return x.OutdatedSegments
 	}
 	return nil
+}
+
+func (x *AdmitStore) GetPreviousBootId() uint64 {
+	if x != nil {
+		return x.PreviousBootId
+	}
+	return 0
 }
 
 type SegmentVersion struct {
@@ -3060,7 +3069,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigest\x12\x1f\n" +
 	"\vprobed_host\x18Z \x01(\tR\n" +
 	"probedHostB\x06\n" +
-	"\x04body\"\x94\x02\n" +
+	"\x04body\"\xbe\x02\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
 	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12.\n" +
@@ -3068,7 +3077,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x12can_release_owners\x18\x02 \x01(\bR\x10canReleaseOwners\x127\n" +
 	"\x18can_list_former_replicas\x18\n" +
 	" \x01(\bR\x15canListFormerReplicas\x12I\n" +
-	"\x11outdated_segments\x18\x15 \x03(\v2\x1c.drainless.v1.SegmentVersionR\x10outdatedSegments\"t\n" +
+	"\x11outdated_segments\x18\x15 \x03(\v2\x1c.drainless.v1.SegmentVersionR\x10outdatedSegments\x12(\n" +
+	"\x10previous_boot_id\x18\x1e \x01(\x06R\x0epreviousBootId\"t\n" +
 	"\x0eSegmentVersion\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +

@@ -115,7 +115,9 @@ func (h *handler) handleRequest(request *wire.Message) {
 	case h.role == RoleHost && !request.Kind.IsFromHost():
 		h.denyRequest(request, fmt.Errorf("the role of node %q may not send %s", h.name, request.Kind))
 	case request.Kind == wire.KindWitness:
-		h.addReply(request, wire.StatusOK, nil, 0).SetPosition(h.node.witness.exchangePosition(h.name, request))
+		reply := h.addReply(request, wire.StatusOK, nil, 0)
+		reply.SetPosition(h.node.witness.exchangePosition(h.name, request))
+		reply.Flags |= h.node.succession.recordPeerReport(h.name, request.Position, reply.Position.Boot)
 	case request.Context == nil:
 		h.denyRequest(request, fmt.Errorf("%s has no context", request.Kind))
 	case request.Kind.IsFromHost():

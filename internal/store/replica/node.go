@@ -64,6 +64,8 @@ type Config struct {
 	// delays the storing of a pull's reply. Both are called with no lock held, and may block or be nil.
 	LoadRepairReads  func([]engine.PendingRead)
 	AdmitRepairWrite func(payloadBytes int)
+	// StopRecord is the result of an earlier process's BuildStopRecord, or nil.
+	StopRecord []byte
 	// Recorder and Logger may be nil.
 	Recorder Recorder
 	Logger   *slog.Logger
@@ -96,6 +98,7 @@ type Node struct {
 	durability    durability
 	grants        grantCache
 	witness       witness
+	succession    succession
 	repairer      repairer
 	scrubber      scrubber
 	// changedSegments waits for the repairer, and changedReports for TakeChangedReports.
@@ -125,6 +128,7 @@ func New(config Config) (*Node, error) {
 	if err := n.witness.load(n); err != nil {
 		return nil, fmt.Errorf("load the metadata of store node %q: %w", config.Name, err)
 	}
+	n.succession.load(&n.witness, config.StopRecord)
 	if err := n.loadSegments(); err != nil {
 		return nil, err
 	}
@@ -143,6 +147,7 @@ func (n *Node) Close() { n.repairer.close() }
 // It returns false if the node has no such work left until its next message.
 func (n *Node) Tick() bool {
 	now := n.config.Now()
+	n.applyStopRecord()
 	isRepairing := n.repairer.tick(now)
 	hasUnsavedPositions := n.witness.tick(now)
 	hasHostOutage := n.hostOutages.expireReports(now)

@@ -150,6 +150,7 @@ func (p *peer) handleReply(reply *wire.Message, now time.Duration) {
 		if reply.Status == wire.StatusOK {
 			p.reported = p.reporting
 			r.node.witness.confirmBoot(p.name, reply.Position, reply.GetPositionTag())
+			r.node.succession.recordPeerReply(p.name, p.reported, reply)
 		}
 		return
 	}

@@ -199,7 +199,15 @@ func (w *witness) applyAdmission(incarnation uint64, admission *nodepb.AdmitStor
 			}
 		}
 		w.isAdmitted = true
+		w.node.succession.recordAdmission(admission.GetPreviousBootId())
 	}
+}
+
+// getRequiredVersion returns the version of the controller's configuration of key, or zero unless that was newer than the node's.
+func (w *witness) getRequiredVersion(key engine.SegmentKey) uint32 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.requiredVersions[key]
 }
 
 // checkPosition takes a new incarnation if the disk lacks a position that the controller relays.

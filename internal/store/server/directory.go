@@ -83,7 +83,10 @@ func (d *daemon) runWithEngine(ctx context.Context, run func() error) (err error
 		_ = d.engine.Close()
 		return err
 	}
-	return d.engine.Close()
+	if err = d.engine.Close(); err == nil && d.replicas != nil {
+		d.saveStopRecord()
+	}
+	return err
 }
 
 // checkFileSystem refuses only a new log, because the data of an existing one must stay reachable.

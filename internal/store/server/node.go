@@ -75,6 +75,7 @@ func (d *daemon) runReplicas(ctx context.Context) (err error) {
 		OnIncarnation:        d.incarnationSignal.raise,
 		Recorder:             config.Hooks.Recorder,
 		Logger:               d.logger,
+		StopRecord:           d.readStopRecord(),
 		RepairBytesPerSecond: int64(config.RepairRate),
 		ScrubBytesPerSecond:  int64(config.ScrubRate),
 		ScrubInterval:        config.ScrubInterval,

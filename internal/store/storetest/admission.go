@@ -17,6 +17,8 @@ type admission struct {
 	reportedPosition engine.Position
 	// isRollbackIgnored is true if only the ignored heartbeats show that the current process was rolled back.
 	isRollbackIgnored bool
+	// admittedBoot is the boot of the latest Hello.
+	admittedBoot uint64
 }
 
 // GetIncarnation returns the latest incarnation that the authority has admitted.
@@ -59,7 +61,7 @@ func (n *Node) TakeReports() []*nodepb.SegmentReport {
 }
 
 func (n *Node) applyAdmission(isRolledBack bool) {
-	admit := &nodepb.AdmitStore{IsRolledBack: isRolledBack}
+	admit := &nodepb.AdmitStore{IsRolledBack: isRolledBack, PreviousBootId: n.admittedBoot}
 	for _, d := range n.cluster.Authority.disks {
 		for index, config := range d.Configs {
 			if config.Version > max(1, n.GetReport(d.GetKey(index)).ConfigVersion) {
@@ -88,7 +90,8 @@ func (a *Authority) admitNode(n *Node) {
 	if n.session != nil || (a.isDown && n.remembered.Incarnation != 0) {
 		return
 	}
-	n.session, _ = n.Replica.OpenSession()
+	var hello *nodepb.StoreHello
+	n.session, hello = n.Replica.OpenSession()
 	recovered := n.Engine.GetRecoveredState()
 	isRolledBack := recovered.Position < n.positions[recovered.Incarnation]
 	if isRolledBack {
@@ -97,6 +100,7 @@ func (a *Authority) admitNode(n *Node) {
 	}
 	n.isRollbackIgnored = isRolledBack && a.ignoresHeartbeats && recovered.Position >= n.reportedPosition
 	n.applyAdmission(isRolledBack && !n.isRollbackIgnored)
+	n.admittedBoot = hello.Boots[len(hello.Boots)-1].Id
 	n.rememberState()
 }
 

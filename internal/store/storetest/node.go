@@ -19,6 +19,8 @@ type Node struct {
 	cluster *Cluster
 	process *process
 	admission
+	// stopRecord is that of the last Stop. It outlasts every rollback, as one in a copied directory does.
+	stopRecord []byte
 
 	isCommitScheduled, isTickScheduled bool
 	isCommitStalled                    bool
@@ -48,7 +50,7 @@ func (n *Node) Start() {
 	config := replica.Config{
 		Name: n.Name, Engine: opened, Verifier: Verify, Dial: c.Network.newDialer(n.process),
 		Now: c.Now, Random: c.Random.Uint64, RequestCommit: n.scheduleCommit, OnIncarnation: c.Authority.scheduleReconcile,
-		OnReport: c.Authority.scheduleReconcile,
+		OnReport: c.Authority.scheduleReconcile, StopRecord: n.stopRecord,
 	}
 	if c.config.ConfigureNode != nil {
 		c.config.ConfigureNode(&config)
@@ -69,6 +71,17 @@ func (n *Node) Crash() {
 	n.process.isDead, n.Engine, n.Replica = true, nil, nil
 	n.FileSystem.Crash(n.cluster.Random)
 	n.cluster.Network.breakUnreachableLinks()
+}
+
+// Stop is an orderly stop.
+func (n *Node) Stop() {
+	if !n.IsRunning() {
+		return
+	}
+	if _, err := n.Engine.Commit(); err == nil {
+		n.stopRecord = n.Replica.BuildStopRecord()
+	}
+	n.Crash()
 }
 
 // Wipe crashes the node and empties its disk.

@@ -169,6 +169,8 @@ const (
 	FlagDataLost = FlagMore
 	// FlagAllVoters marks a KindPullUnsettled of a copy that counts only with those of both other voters, so an unverified source may serve it.
 	FlagAllVoters = FlagMore
+	// FlagFirstSuccessor marks the reply to a KindWitness from the first process that has asked since the boot in the reply's Position.
+	FlagFirstSuccessor = FlagMore
 )
 
 // Position identifies the durable contents of a node's disk at one instant.

@@ -78,6 +78,8 @@ func init() {
 		{name: "fault.last-copy-replaced", inject: (*world).replaceLastIntactCopy, isMembership: true},
 		{name: "fault.voided-copy", inject: (*world).voidCopiedWrites, isMembership: true},
 		{name: "fault.restart-loop", inject: (*world).restartRolledBackStore, isMembership: true},
+		{name: "fault.orderly-restart", inject: (*world).restartStoresInOrder, isMembership: true},
+		{name: "fault.stopped-copy-rollback", inject: (*world).armStoppedCopyRollback, isMembership: true},
 		{name: "fault.refused-writes", inject: (*world).loseRefusedWrites, isMembership: true},
 	}
 }

@@ -99,6 +99,7 @@ var detections = map[testhook.Mutation]detection{
 	testhook.DropLearnerWitness:       {Membership, []string{"source-rollback"}, rollBackCopiedSources},
 	testhook.DropOwnerPositions:       {Durability, []string{"source-rollback"}, useFiveStores},
 	testhook.DropVerification:         {Durability, []string{"short-rollback"}, func(p *profile) { p.hasCorruption, p.maxSealCount = false, 0 }},
+	testhook.KeepStopRecord:           {Durability, []string{"stopped-copy-rollback"}, func(p *profile) { p.hasCorruption, p.maxSealCount = false, 0 }},
 	testhook.DropCopyFilter:           {Durability, []string{"voided-copy"}, useFiveStores},
 	testhook.IgnoreSealGap:            {Durability, []string{"voided-copy"}, func(p *profile) { p.maxSealCount = 2 }},
 	testhook.KeepOldGeneration:        {Durability, nil, useDiskRecovery},

@@ -19,17 +19,22 @@ const abandonDelay = 20 * time.Second
 
 // armShortRollback keeps writes from one voter, and makes the completion of the next one trigger rollBackLastWrite.
 func (w *world) armShortRollback() bool {
-	const duration = 100 * time.Millisecond
 	config := w.members.drawLatestConfig()
 	if config == nil || len(w.oracle.runningGuests) == 0 || w.faults.hasReplicaLoss {
 		return false
 	}
-	g, slots := w.oracle.runningGuests[0], w.Random.Perm(len(config.Members))
+	slots := w.Random.Perm(len(config.Members))
 	w.takeStoreSnapshot(w.GetNode(config.Members[slots[0]].Node))
-	w.network.slowDownRoute(g.host.name, config.Members[slots[1]].Node, time.Second, true)
-	w.faults.shortRollbackEndTime, w.faults.shortRollbackHolder = w.Now()+duration, w.GetNode(config.Members[slots[2]].Node)
-	w.forceWrites(1 + w.Random.IntN(2))
+	w.loseNextWrite(config.Members[slots[1]].Node, w.GetNode(config.Members[slots[2]].Node))
 	return true
+}
+
+// loseNextWrite needs a running guest, and a snapshot of the voter other than lagging and holder.
+func (w *world) loseNextWrite(lagging string, holder *storetest.Node) {
+	const duration = 100 * time.Millisecond
+	w.network.slowDownRoute(w.oracle.runningGuests[0].host.name, lagging, time.Second, true)
+	w.faults.shortRollbackEndTime, w.faults.shortRollbackHolder = w.Now()+duration, holder
+	w.forceWrites(1 + w.Random.IntN(2))
 }
 
 // rollBackLastWrite cuts the power of the host and of both nodes that have the write which

@@ -128,12 +128,12 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 		testhook.MarkBranch("controller.store_rolled_back")
 		m.config.Logger.Warn("a store process lacks a position that its node has reported; if it still runs, it was rolled back",
 			"store", name, "remembered", remembered.GetPosition().String(), "recovered", hello.RecoveredPosition.String())
-		m.sendAdmission(session, true, nil)
+		m.sendAdmission(session, &nodepb.AdmitStore{IsRolledBack: true})
 		return
 	case result != admissionCurrent && s.IsConnected():
 		return
 	case result != admissionUndecided:
-		m.sendAdmission(session, false, m.listOutdatedSegments(s, reports))
+		m.sendAdmission(session, &nodepb.AdmitStore{OutdatedSegments: m.listOutdatedSegments(s, reports), PreviousBootId: s.getLastAdmittedBoot()})
 	}
 
 	m.DisconnectStore(name)
@@ -156,8 +156,16 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	m.applyHelloReports(s, reports)
 }
 
-func (m *Manager) sendAdmission(session uint64, isRolledBack bool, outdated []*nodepb.SegmentVersion) {
-	admission := &nodepb.AdmitStore{IsRolledBack: isRolledBack, CanReleaseOwners: true, CanListFormerReplicas: true, CanVerifyReplicas: true, OutdatedSegments: outdated}
+// getLastAdmittedBoot returns zero if s is nil, or if restored records may lack a later boot.
+func (s *Store) getLastAdmittedBoot() uint64 {
+	if s == nil || s.IsPositionRestored {
+		return 0
+	}
+	return s.Position.GetBootId()
+}
+
+func (m *Manager) sendAdmission(session uint64, admission *nodepb.AdmitStore) {
+	admission.CanReleaseOwners, admission.CanListFormerReplicas, admission.CanVerifyReplicas = true, true, true
 	m.config.Send(session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admission}})
 }
 
