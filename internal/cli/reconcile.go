@@ -12,7 +12,8 @@ import (
 )
 
 const confirmationStatement = `A confirmation gives up any writes that these records lack. It aborts waves and drains, and
-drops pending starts, stops, deletions and confirm-downs. Guests keep running. Confirm only if:
+drops pending starts, stops, deletions and confirm-downs. Guests keep running. A lost VM,
+even with --auto-restart, waits for the absent witnesses or 'vm start-lost'. Confirm only if:
   - no patch is running,
   - no machine that was reported safe will reboot before a new drain, and
   - the store nodes of any 'disk recover' that is later than these records are up.`

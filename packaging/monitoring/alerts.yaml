@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "The disk requests of {{ $value }} VMs wait for the store."
           runbook: operations.md#a-crashed-or-stalled-vm
+      - alert: DrainlessDisksStalled
+        expr: drainless_host_stalled_disks > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} disks on {{ $labels.instance }} wait for the store ({{ $labels.reason }}). This works without a controller."
+          runbook: operations.md#a-crashed-or-stalled-vm
       - alert: DrainlessVMUnreachable
         expr: max(drainless_vms{state="unreachable"}) > 0
         for: 10s
@@ -77,14 +84,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No controller leads. Guests run, but nothing can be started or moved."
-          runbook: operations.md#lost-controller-state
+          summary: "No controller leads. Nothing can be started or moved, and only the hosts' alerts show stalled disks."
+          runbook: operations.md#closed-records
       - alert: DrainlessRecordsClosed
         expr: drainless_records_open == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The leader waits for a witness or a confirmation. Guests run. `cluster reconcile` gives the cause."
+          summary: "The leader waits for a witness or a confirmation. `cluster reconcile` gives the cause."
           runbook: operations.md#closed-records
       - alert: DrainlessControllerDisconnected
         expr: max(drainless_controllers{state="disconnected"}) > 0

@@ -63,6 +63,10 @@ func checkMetrics(d *deployment) {
 	require.Contains(t, d.fetchPath("host", 1, "/metrics", http.Header{"Padding": {strings.Repeat("x", 16<<10)}}), "431")
 }
 
+func TestStalledDisksRaiseAnAlertWithoutALeader(t *testing.T) {
+	require.Regexp(t, `expr: drainless_host_stalled_disks > 0\n.*\n +labels: \{severity: critical\}`, readRepositoryFile(t, alertsPath))
+}
+
 func TestMonitoringFilesParseAndNameRunbookSections(t *testing.T) {
 	require.True(t, json.Valid([]byte(readRepositoryFile(t, dashboardPath))))
 	var alerts struct {

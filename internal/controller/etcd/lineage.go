@@ -13,15 +13,17 @@ var diskKeyPrefix = (&record.Disk{}).GetKey()
 // GetLineage returns the lineage of the last transaction. The caller must not modify it.
 func (t *Term) GetLineage() *record.Lineage { return t.lineage }
 
-// markAcceptedRecords applies record.MarkRestored to records and to etcd, if the lineage needs it. After an error, the next term repeats that.
+// markAcceptedRecords applies the lineage's TakeMarks to records and to etcd. After an error, the next term repeats that.
 func (t *Term) markAcceptedRecords(ctx context.Context, records []record.Record) error {
-	if !t.lineage.NeedsRestoreMarks {
+	marked := proto.CloneOf(t.lineage)
+	mark := marked.TakeMarks()
+	if mark == nil {
 		return nil
 	}
 	var changes []record.Change
 	batchBytes := 0
 	for _, value := range records {
-		if !record.MarkRestored(value) {
+		if !mark(value) {
 			continue
 		}
 		change := record.Encode(value)
@@ -34,7 +36,7 @@ func (t *Term) markAcceptedRecords(ctx context.Context, records []record.Record)
 		}
 		changes, batchBytes = append(changes, change), batchBytes+changeBytes
 	}
-	t.lineage = proto.CloneOf(t.lineage)
-	t.lineage.NeedsRestoreMarks = false
+	marked.WriteCount, marked.IsUnused = t.lineage.WriteCount, t.lineage.IsUnused
+	t.lineage = marked
 	return t.Commit(ctx, changes)
 }

@@ -162,9 +162,14 @@ type Lineage struct {
 	// The generation has not been open yet, so its witnesses may have a position of another.
 	IsNewGeneration bool `protobuf:"varint,10,opt,name=is_new_generation,json=isNewGeneration,proto3" json:"is_new_generation,omitempty"`
 	// The records_id and the last term_starts of the records that this generation has confirmed. A confirmation by release 0.4.0 has none.
-	Parent        *Lineage `protobuf:"bytes,11,opt,name=parent,proto3" json:"parent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Parent *Lineage `protobuf:"bytes,11,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The witnesses of parent that were absent at the confirmation, until each has shown a position that parent contains.
+	// It is empty unless their absence was the only cause of the confirmation.
+	UncheckedWitnesses []*Witness `protobuf:"bytes,12,rep,name=unchecked_witnesses,json=uncheckedWitnesses,proto3" json:"unchecked_witnesses,omitempty"`
+	// They all have, and AllowAutomaticStart has not been applied to all records yet.
+	NeedsStartPermits bool `protobuf:"varint,13,opt,name=needs_start_permits,json=needsStartPermits,proto3" json:"needs_start_permits,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -272,6 +277,20 @@ func (x *Lineage) GetParent() *Lineage {
 		return x.Parent
 	}
 	return nil
+}
+
+func (x *Lineage) GetUncheckedWitnesses() []*Witness {
+	if x != nil {
+		return x.UncheckedWitnesses
+	}
+	return nil
+}
+
+func (x *Lineage) GetNeedsStartPermits() bool {
+	if x != nil {
+		return x.NeedsStartPermits
+	}
+	return false
 }
 
 // Witness is a store node that saves the position of the records.
@@ -758,7 +777,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"originHash\x126\n" +
 	"\alineage\x18\a \x01(\v2\x1c.drainless.record.v1.LineageR\alineage\x124\n" +
 	"\x16takes_position_reports\x18\b \x01(\bR\x14takesPositionReports\x122\n" +
-	"\x15takes_steady_segments\x18\t \x01(\bR\x13takesSteadySegments\"\xe1\x03\n" +
+	"\x15takes_steady_segments\x18\t \x01(\bR\x13takesSteadySegments\"\xe0\x04\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"records_id\x18\x01 \x01(\x06R\trecordsId\x12#\n" +
@@ -774,7 +793,9 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\x11confirmation_code\x18\t \x01(\tR\x10confirmationCode\x12*\n" +
 	"\x11is_new_generation\x18\n" +
 	" \x01(\bR\x0fisNewGeneration\x124\n" +
-	"\x06parent\x18\v \x01(\v2\x1c.drainless.record.v1.LineageR\x06parent\"\xa4\x01\n" +
+	"\x06parent\x18\v \x01(\v2\x1c.drainless.record.v1.LineageR\x06parent\x12M\n" +
+	"\x13unchecked_witnesses\x18\f \x03(\v2\x1c.drainless.record.v1.WitnessR\x12uncheckedWitnesses\x12.\n" +
+	"\x13needs_start_permits\x18\r \x01(\bR\x11needsStartPermits\"\xa4\x01\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -845,12 +866,13 @@ var file_internal_controller_record_record_proto_depIdxs = []int32{
 	3, // 1: drainless.record.v1.Lineage.term_starts:type_name -> drainless.record.v1.TermStart
 	2, // 2: drainless.record.v1.Lineage.witnesses:type_name -> drainless.record.v1.Witness
 	1, // 3: drainless.record.v1.Lineage.parent:type_name -> drainless.record.v1.Lineage
-	5, // 4: drainless.record.v1.Request.console_input:type_name -> drainless.record.v1.ConsoleInput
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 4: drainless.record.v1.Lineage.unchecked_witnesses:type_name -> drainless.record.v1.Witness
+	5, // 5: drainless.record.v1.Request.console_input:type_name -> drainless.record.v1.ConsoleInput
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_record_record_proto_init() }

@@ -39,8 +39,30 @@ func MarkRestored(value Record) bool {
 	return true
 }
 
+// AllowAutomaticStart follows the proof that the latest confirmation gave up no write. It reports whether it has changed value.
+func AllowAutomaticStart(value Record) bool {
+	vm, _ := value.(*Vm)
+	if !vm.GetIsManualStartProvisional() {
+		return false
+	}
+	vm.NeedsManualStart, vm.IsManualStartProvisional = false, false
+	return true
+}
+
+// TakeMarks returns the function that a term must apply to every record before it commits l, or nil. It removes that need from l.
+func (l *Lineage) TakeMarks() (mark func(Record) bool) {
+	if l.NeedsRestoreMarks {
+		mark = MarkRestored
+	} else if l.NeedsStartPermits {
+		mark = AllowAutomaticStart
+	}
+	l.NeedsRestoreMarks, l.NeedsStartPermits = false, false
+	return mark
+}
+
 // markVMRestored drops every order that a later one may have replaced, and everything that would stop a copy.
 func markVMRestored(value *Vm) {
+	value.IsManualStartProvisional = !value.NeedsManualStart && value.Stop == nil
 	value.Staleness, value.NeedsManualStart = max(value.Staleness, Staleness_STALENESS_POSSIBLE), true
 	if value.Start != nil {
 		value.Reason = "a start was cancelled: the controllers' records were restored"

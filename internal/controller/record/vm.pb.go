@@ -185,6 +185,8 @@ type Vm struct {
 	Staleness           Staleness `protobuf:"varint,18,opt,name=staleness,proto3,enum=drainless.record.v1.Staleness" json:"staleness,omitempty"`
 	// The VM may have been stopped or deleted since this record, so only an operator may start it.
 	NeedsManualStart bool `protobuf:"varint,40,opt,name=needs_manual_start,json=needsManualStart,proto3" json:"needs_manual_start,omitempty"`
+	// The only cause of needs_manual_start is that the latest confirmation may have accepted outdated records.
+	IsManualStartProvisional bool `protobuf:"varint,210,opt,name=is_manual_start_provisional,json=isManualStartProvisional,proto3" json:"is_manual_start_provisional,omitempty"`
 	// The latest consecutive grants of attempts after which the source kept the VM. No copy runs under one.
 	FailedGrants *GrantRange `protobuf:"bytes,41,opt,name=failed_grants,json=failedGrants,proto3" json:"failed_grants,omitempty"`
 	// As in CopyReport, until a copy has stored them on spec.uefi_variables_disk.
@@ -421,6 +423,13 @@ func (x *Vm) GetStaleness() Staleness {
 func (x *Vm) GetNeedsManualStart() bool {
 	if x != nil {
 		return x.NeedsManualStart
+	}
+	return false
+}
+
+func (x *Vm) GetIsManualStartProvisional() bool {
+	if x != nil {
+		return x.IsManualStartProvisional
 	}
 	return false
 }
@@ -1128,7 +1137,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xaa\x0f\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xea\x0f\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12<\n" +
@@ -1158,7 +1167,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x16dirty_bytes_per_second\x18y \x01(\x04H\x01R\x13dirtyBytesPerSecond\x88\x01\x01\x12#\n" +
 	"\rwas_throttled\x18z \x01(\bR\fwasThrottled\x12<\n" +
 	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\x12,\n" +
-	"\x12needs_manual_start\x18( \x01(\bR\x10needsManualStart\x12D\n" +
+	"\x12needs_manual_start\x18( \x01(\bR\x10needsManualStart\x12>\n" +
+	"\x1bis_manual_start_provisional\x18\xd2\x01 \x01(\bR\x18isManualStartProvisional\x12D\n" +
 	"\rfailed_grants\x18) \x01(\v2\x1f.drainless.record.v1.GrantRangeR\ffailedGrants\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12=\n" +
 	"\x1bvariables_disk_grant_number\x18\x1f \x01(\rR\x18variablesDiskGrantNumber\x12:\n" +

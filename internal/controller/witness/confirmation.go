@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
 // refusalLifetime exceeds the time between two attempts of a refused node.
@@ -44,12 +45,40 @@ func (t *Tracker) Confirm(code string) (isApplied bool, err error) {
 	}
 	witnesses, term := t.listPresentWitnesses(), getCurrentTerm(t.lineage)
 	parent := &record.Lineage{RecordsId: t.lineage.RecordsId, TermStarts: t.lineage.TermStarts[max(0, len(t.lineage.TermStarts)-maxParentTermCount):]}
+	unchecked := t.listUncheckedWitnesses()
 	t.editLineage()
 	t.lineage = &record.Lineage{
 		RecordsId: newID(t.config.Random), AcceptedTerm: max(term.Term+1, uint64(t.now.UnixMilli())), NeedsRestoreMarks: true, IsNewGeneration: true,
 		ConfirmationCode: code, Witnesses: witnesses, TermStarts: []*record.TermStart{{Term: term.Term, Id: term.Id}}, Parent: parent,
+		UncheckedWitnesses: unchecked,
 	}
 	return false, nil
+}
+
+// listUncheckedWitnesses returns the absent witnesses, if only their absence keeps the records closed.
+func (t *Tracker) listUncheckedWitnesses() []*record.Witness {
+	if t.phase != phaseClosed || t.lineage.Dispute != "" || t.lineage.IsNewGeneration || slices.ContainsFunc(t.lineage.Witnesses, t.hasDisagreed) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.lineage.Witnesses), t.isAgreeing)
+}
+
+// containsPosition is stricter than CheckPosition: position must be in one of the terms of lineage, which may be nil.
+func containsPosition(lineage *record.Lineage, position *nodepb.LogPosition) bool {
+	isOwnTerm := func(start *record.TermStart) bool { return start.Id != 0 && start.Id == position.GetTermId() }
+	return slices.ContainsFunc(lineage.GetTermStarts(), isOwnTerm) && position.RecordsId == lineage.RecordsId && CheckPosition(lineage, position, time.Time{}) == nil
+}
+
+// checkReturnedWitnesses completes the check that a confirmation has cut short.
+func (t *Tracker) checkReturnedWitnesses() {
+	hasAgreed := func(w *record.Witness) bool {
+		return slices.ContainsFunc(t.sessionsByNode[getKey(w)], func(s *session) bool { return s.agreesWithParent })
+	}
+	if slices.ContainsFunc(t.lineage.UncheckedWitnesses, hasAgreed) {
+		lineage := t.editLineage()
+		lineage.UncheckedWitnesses = slices.DeleteFunc(lineage.UncheckedWitnesses, hasAgreed)
+		lineage.NeedsStartPermits = len(lineage.UncheckedWitnesses) == 0
+	}
 }
 
 // listPresentWitnesses returns the witnesses of a new generation: those that are running, and

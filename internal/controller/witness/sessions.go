@@ -35,7 +35,9 @@ type session struct {
 	id   Session
 	node *record.Witness
 	// hasPosition is set if the node has followed this generation.
-	hasPosition                bool
+	hasPosition bool
+	// agreesWithParent is set if it has last followed the confirmed records, and those contain its position.
+	agreesWithParent           bool
 	requestedCount, savedCount uint64
 	requestTime                time.Time
 }
@@ -57,6 +59,7 @@ func (t *Tracker) Connect(id Session, name string, report *Report) error {
 	}
 	if report.IsStore && report.CanWitness {
 		s := &session{id: id, node: node, hasPosition: report.Position.GetRecordsId() == t.lineage.RecordsId}
+		s.agreesWithParent = containsPosition(t.lineage.Parent, report.Position)
 		t.sessions.Set(id, s)
 		t.sessionsByNode[getKey(node)] = append(t.sessionsByNode[getKey(node)], s)
 	}

@@ -29,6 +29,7 @@ import (
 // These errors end a term. The next one starts from the committed lineage.
 var (
 	ErrConfirmed = errors.New("an operator has confirmed the records, and the next term starts their new generation")
+	ErrChecked   = errors.New("every witness of the confirmed records has now checked them, and the next term lets their VMs restart")
 	ErrDisputed  = errors.New("a node has seen writes that the records lack, so the next term keeps them closed")
 )
 
@@ -139,7 +140,7 @@ func (t *Tracker) RecordCommit() {
 	t.settle()
 }
 
-// CheckTerm returns ErrConfirmed or ErrDisputed once the term must end.
+// CheckTerm returns ErrConfirmed, ErrChecked or ErrDisputed once the term must end.
 func (t *Tracker) CheckTerm() error { return t.checkLineage(t.committed) }
 
 func (t *Tracker) checkLineage(lineage *record.Lineage) error {
@@ -148,6 +149,8 @@ func (t *Tracker) checkLineage(lineage *record.Lineage) error {
 		return ErrConfirmed
 	case lineage.Dispute != t.config.Lineage.Dispute:
 		return fmt.Errorf("%w: %s", ErrDisputed, lineage.Dispute)
+	case lineage.NeedsStartPermits && !t.config.Lineage.NeedsStartPermits:
+		return ErrChecked
 	}
 	return nil
 }
@@ -186,6 +189,7 @@ func (t *Tracker) settle() {
 	if t.phase != phaseOpen {
 		return
 	}
+	t.checkReturnedWitnesses()
 	if count := t.findWitnessedCount(); count > max(t.witnessed.GetWriteCount(), t.config.Lineage.WriteCount) {
 		t.witnessed = getPosition(t.committed)
 		t.witnessed.WriteCount = count

@@ -127,6 +127,9 @@ func TestStateAfterAFault(t *testing.T) {
 			require.NoError(t, c.confirmRecords())
 			require.True(t, c.etcd.leadership.Lineage.NeedsRestoreMarks)
 			c.connectStores(c.stores...)
+			if c.etcd.leadership.Lineage.NeedsStartPermits {
+				c.connectStores(c.stores...) // The absent witnesses have agreed, which starts another term.
+			}
 			require.Equal(t, open, c.tracker.GetState())
 			require.NotEqual(t, records.Generation, c.tracker.Describe().Generation)
 			require.Len(t, c.listWitnessNames(), 3)

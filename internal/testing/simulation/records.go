@@ -57,17 +57,18 @@ type recordState struct {
 func (c *controller) startLineage() (records []record.Record) {
 	c.termNumber = max(c.termNumber+1, uint64(c.getWallTime().UnixMilli()))
 	lineage := witness.StartLineage(c.etcd.leadership, c.termNumber, c.Random)
+	if lineage.NeedsRestoreMarks {
+		c.releasedBatchID = 0
+	}
+	mark := lineage.TakeMarks()
 	for _, key := range slices.Sorted(maps.Keys(c.etcd.records)) {
 		value, err := record.Decode(key, c.etcd.records[key])
 		if !c.checkError("decode a record of the controller", err) {
 			continue
 		}
-		if records = append(records, value); lineage.NeedsRestoreMarks && record.MarkRestored(value) {
+		if records = append(records, value); mark != nil && mark(value) {
 			c.etcd.applyChanges(record.Encode(value))
 		}
-	}
-	if lineage.NeedsRestoreMarks {
-		lineage.NeedsRestoreMarks, c.releasedBatchID = false, 0
 	}
 	c.etcd.leadership = &record.Leadership{Term: c.termNumber, Lineage: lineage}
 	return records

@@ -8,6 +8,8 @@
 
 That alone failed in three of five runs: `disk create` went on until live records filled the quota, and no deletion fitted. So new disks are then refused above 90%.
 
-**Still open,** as `full-shared-etcd-leaves-no-leader`: an etcd that has another program's keys. A compaction applies to the whole key space, so no controller can free only its own history, and clearing the alarm frees nothing. `TestFullExternalEtcdWithAnotherProgramsKeyHasALeader` is expected to fail.
+A new cluster now refuses an etcd that has other keys (`TestNewClusterRefusesASharedEtcd`). One that has records still starts, since a refusal would end a working cluster at its upgrade.
+
+**Still open,** as `full-shared-etcd-leaves-no-leader`: an etcd that gets another program's keys later. A compaction applies to the whole key space, so no controller can free only its own history, and clearing the alarm frees nothing. `TestFullExternalEtcdWithAnotherProgramsKeyHasALeader` is expected to fail.
 
 **Test.** `TestFullExternalEtcdKeepsSpaceForADeletion`, `TestDisksAreListedWithAFullExternalEtcd`, `TestCallNamesTheRemedyForAFullExternalEtcd`.

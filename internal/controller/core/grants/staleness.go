@@ -123,6 +123,7 @@ func (s *Set) markDisksRestored() {
 func (s *Set) forbidAutomaticStart() {
 	if s.record.Start == nil {
 		writes.Set(s.config.Writes, s.record, &s.record.NeedsManualStart, true)
+		writes.Set(s.config.Writes, s.record, &s.record.IsManualStartProvisional, false)
 	}
 }
 
