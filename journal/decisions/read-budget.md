@@ -21,3 +21,15 @@ Rejected without a run: a larger allowance per second, which adds up over a stor
 ## Cost
 
 On storage with a slow tail and a mean above 20 ms, about one read in twenty now costs the second fastest replica. The others wait for a hedge.
+
+Three alternating runs on 32 vCPUs, in milliseconds. The new commit has other fixes too, so the difference is not the budget's alone.
+
+| Scenario | Figure | 49cfade5 | 5f23f2a4 |
+|---|---|---|---|
+| `brownout` | Request latency p99 | 146.6, 145.4, 145.4 | 145.8, 145.5, 145.5 |
+| | I/O stall p99 | 148, 147, 147 | 147, 150, 148 |
+| | Pause p99 | 2.3, 1.7, 1.4 | 1.8, 1.9, 1.5 |
+| `slow-tail` | Request latency p99 | 399, 385, 368 | 424, 418, 415 |
+| | The same, of VMs that do not move | 287, 286, 273 | 385, 315, 384 |
+| | I/O stall p99 | 19, 19, 20 | 18, 14, 22 |
+| | Pause p99 | 2.0, 1.7, 1.7 | 2.0, 2.1, 1.7 |
