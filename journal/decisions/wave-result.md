@@ -18,3 +18,6 @@ It found three bugs that no tester had:
 - An attempt that `vm reboot` cancelled counted against its patched destination, which failed a healthy host.
 - The final proofs of two waves took one VM from each other until they timed out.
 - A `vm reboot` of a VM whose patched host had just crashed hid the loss, and the wave succeeded (`TestRebootOfAVMDoesNotHideTheCrashOfItsHost`).
+
+Seeds 200,000 to 219,999 pass, in 14 minutes of CPU time. The 20,000 before them had two failures, both of the model: a fault's timer started a host before its patch was applied.
+The model also needs an attempt timeout, as the product has: after a resume, an attempt whose destination never holds its disks keeps its wave running until `--attempt-timeout`, an hour by default.

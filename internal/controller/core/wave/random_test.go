@@ -291,6 +291,16 @@ func (m *waveModel) recordLosses(h *simhost.Host, vms []*apiv1.Vm) {
 	}
 }
 
+// restartAgent does nothing if a hook reboots the host first, since only rebootMachine applies the patch.
+func (m *waveModel) restartAgent(h *simhost.Host, downtime time.Duration) {
+	bootID := h.GetBootID()
+	m.World.Schedule(downtime, func() {
+		if h.GetBootID() == bootID {
+			h.Start()
+		}
+	})
+}
+
 func (m *waveModel) injectFault() {
 	h, downtime := m.Hosts[m.random.IntN(len(m.Hosts))], time.Duration(m.random.Int64N(int64(4*time.Second)))
 	fault := m.random.IntN(6)
@@ -302,18 +312,14 @@ func (m *waveModel) injectFault() {
 		h.IsIsolated = true
 		m.World.Schedule(downtime, func() { h.IsIsolated = false })
 	case 1:
-		bootID := h.GetBootID()
 		h.Kill()
-		m.World.Schedule(downtime, func() {
-			if h.GetBootID() == bootID {
-				h.Start()
-			}
-		})
+		m.restartAgent(h, downtime)
 	case 2:
 		// CrashAfterFirstVM lasts for one boot.
 		if !slices.ContainsFunc(m.waves, func(w *modelWave) bool { return w.patch == patchCrashesWithVM && w.patchedHosts[h.Name] }) {
 			m.recordLosses(h, m.vms)
-			h.Reboot(downtime)
+			h.PowerOff()
+			m.restartAgent(h, downtime)
 		}
 	case 3:
 		if len(m.vms) > 0 {
