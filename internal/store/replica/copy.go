@@ -116,7 +116,7 @@ func (s *segment) finishCopy() error {
 	if len(s.pairs) == 0 || !s.pairs[0].isCurrent() || !s.isCopyComplete() {
 		return nil
 	}
-	if err := errors.Join(s.storeMissingBlocks(), s.node.witness.savePositions()); err != nil {
+	if err := errors.Join(s.storeMissingBlocks(), s.coverIncompleteSeeds(), s.node.witness.savePositions()); err != nil {
 		return err
 	}
 	testhook.MarkBranch("replica.rebuilt")

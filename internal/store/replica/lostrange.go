@@ -43,6 +43,15 @@ func (s *segment) prepareGeneration(config *vdisk.SegmentConfig, index int, hasN
 	return nil
 }
 
+// coverIncompleteSeeds ends a seeding. A seed that has finished its own answers as complete, but has the range by then.
+func (s *segment) coverIncompleteSeeds() error {
+	isCompleteSeed := s.phase == phaseSeeding && s.config.IsSeed(s.node.findSelf(&s.config)) && s.wasComplete
+	if s.phase != phaseSeeding || isCompleteSeed || s.countSources(func(p *pair) bool { return !p.isIncompleteSeed }) > 0 {
+		return nil
+	}
+	return s.storeLostRange(wire.Range{BlockCount: wire.GetSegmentBlocks(&s.config)})
+}
+
 func (s *segment) storeLostRange(blocks wire.Range) error {
 	testhook.MarkBranch("replica.lost-range")
 	for block := blocks.FirstBlock; block < blocks.GetEnd(); block += vdisk.MaxZeroBlocks {

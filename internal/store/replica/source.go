@@ -56,6 +56,9 @@ func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply
 		reply.Position.Log = max(reply.Position.Log, s.position)
 		h.node.witness.setReport(reply, reply.Position)
 	}
+	if s.phase == phaseSeeding && !s.wasComplete {
+		reply.Flags |= wire.FlagIncompleteSeed
+	}
 	if request.Kind == wire.KindCompare {
 		reply.Body.Limit = s.getHighestUnsettled()
 		if reply.Body.Limit.Less(request.Body.Limit) && s.watermark.Less(request.Body.Limit) {

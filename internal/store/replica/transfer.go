@@ -32,6 +32,8 @@ type pair struct {
 	isVerifying bool
 	// isRefused is true if the peer has answered the latest transfer with wire.StatusUnavailable.
 	isRefused bool
+	// isIncompleteSeed is true once a reply has had wire.FlagIncompleteSeed.
+	isIncompleteSeed bool
 	// needsAllVoters is true if the latest transfer has wire.FlagAllVoters.
 	needsAllVoters bool
 
@@ -158,6 +160,7 @@ func (p *pair) mergeReply(reply *wire.Message) error {
 	if p.isCopy && !testhook.IsMutated(testhook.DropLearnerWitness) {
 		s.node.witness.exchangePosition(p.peer.name, reply)
 	}
+	p.isIncompleteSeed = p.isIncompleteSeed || reply.Flags&wire.FlagIncompleteSeed != 0
 	state := reply.Body.State
 	if testhook.IsMutated(testhook.DropFenceCopy) {
 		state.Fence, state.Grants = 0, nil

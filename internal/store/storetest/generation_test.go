@@ -152,3 +152,33 @@ func TestNodeDescribesDataThatDoesNotVote(t *testing.T) {
 	require.Equal(t, []any{uint64(7), true, uint64(o.heldEpoch), uint64(1), []string{"a"}},
 		[]any{description.RequestId, description.WasComplete, description.Fence, description.WatermarkSequence, description.GrantHolders})
 }
+
+func TestGenerationFailsReadsOfAbsentBlocksOnlyIfNoSeedIsComplete(t *testing.T) {
+	for seedSlots, hasCompleteSeed := range map[uint8]bool{0b110: false, 0b111: true} {
+		f := newMoveFixture(t)
+		o := f.coldStart("a")
+		f.write(o, 0, 1)
+		f.hold(isPull)
+		for _, learner := range []int{3, 4} {
+			f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[learner])
+			f.waitUntil(func() bool { return f.getReport(learner).ConfigVersion != 0 && !f.getReport(learner).IsAwaitingOwner })
+			f.write(o, uint64(learner), value(learner))
+			f.RunFor(quietPeriod)
+			f.Nodes[learner].Crash() // Otherwise it is told to drop its replica.
+		}
+		o.host.Crash()
+		f.recoverSegment(seedSlots, 0, 3, 4)
+		f.Nodes[3].Start()
+		f.Nodes[4].Start()
+		f.RunFor(quietPeriod)
+		f.resumeRepair()
+		f.waitForRebuild()
+		o = f.coldStart("b")
+		require.Equal(t, []value{3, 4}, f.read(o, 3, 2))
+		if hasCompleteSeed {
+			require.Equal(t, []value{1, 0}, f.read(o, 0, 2))
+		} else {
+			f.requireLostRange(o, 0)
+		}
+	}
+}

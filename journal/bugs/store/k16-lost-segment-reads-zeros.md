@@ -12,11 +12,11 @@ The new generation began empty.
 
 ## Fix
 
-Each member stores a zero range over the segment with `vdisk.LostVersion`, which is below every write. Repair, rebuilds and snapshots carry it like any zero range, and any write or discard replaces it. A host fails a read whose highest version is that one, as soon as a quorum has answered. A sole seed that had not finished its copy does the same beneath its data. Exports list whole ranges.
+Each member stores a zero range over the segment with `vdisk.LostVersion`, which is below every write. Repair, rebuilds and snapshots carry it like any zero range, and any write or discard replaces it. A host fails a read whose highest version is that one, as soon as a quorum has answered. If no seed had finished its copy, which a flag in their replies shows, each member does the same beneath the merged data. Exports list whole ranges.
 
 ## Cost
 
-40 bytes of index per 512 MiB. Blocks that were never written fail too, since nothing tells them apart. A host of 0.4.0 still returns zeros. With two or three seeds that are all incomplete, a block that none has still reads as zeros: no message tells a member that, and the plan says "any write".
+40 bytes of index per 512 MiB. Blocks that were never written fail too, since nothing tells them apart. A host of 0.4.0 still returns zeros.
 
 ## Test
 
