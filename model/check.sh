@@ -82,6 +82,7 @@ image_has_last_write -DSAVED_IMAGE -DANY_SNAPSHOT_FENCE
 image_has_last_write -DSAVED_IMAGE -DUNCHECKED_BOOT
 image_has_last_write -DSAVED_IMAGE -DUNCHECKED_SNAPSHOT
 image_has_last_write -DSAVED_IMAGE -DLAST_GRANT_FOR_REPORT
+image_has_last_write -DSAVED_IMAGE -DTRUST_FAILED_ATTEMPT
 witness_is_unreachable -DSAVED_IMAGE -DWITNESS_RESTORE
 verified -DCONTROLLER_STOP
 has_acknowledged_writes -DCONTROLLER_STOP -DNO_VOUCHER

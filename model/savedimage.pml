@@ -13,8 +13,10 @@ byte image_write_count[LAST_GRANT + 1];
 /* The last image that a host has stored. It can be reported at any time, any number of times, or never. */
 byte stored_id, stored_grant;
 
+/* saved_grant is getCheckedGrantNumber. */
 typedef Record { byte last_grant, image_id, copy_grant, saved_grant };
 Record record, backup;
+hidden Record replaced;
 
 bool is_current, has_kept_image;
 hidden byte image_has_last_write, witness_is_unreachable;
@@ -33,6 +35,8 @@ inline copy_record(destination, source) {
 #endif
 
 inline check_image() { is_current = record.image_id != 0 && IS_UNWRITTEN }
+
+inline survey_grants() { record.last_grant = (highest_grant > record.last_grant -> highest_grant : record.last_grant) }
 
 inline issue_grant() { record.last_grant++ }
 
@@ -90,15 +94,18 @@ active proctype world() {
   :: d_step { HAS_NUMBER -> check_image(); issue_grant(); raise_fence(true);
        record.saved_grant = (KEEPS_IMAGE -> record.last_grant : record.copy_grant);
        is_current = false }
+#ifdef TRUST_FAILED_ATTEMPT
+  :: d_step { HAS_NUMBER && record.saved_grant == record.last_grant -> issue_grant(); record.saved_grant++ }
+#endif
   :: d_step { stored_grant > record.copy_grant ->
        if
        :: stored_id != record.image_id || REPORTED_GRANT > record.saved_grant -> record.saved_grant = REPORTED_GRANT
        :: else
        fi;
        record.image_id = stored_id; record.copy_grant = REPORTED_GRANT }
-  /* A survey follows each restore of the records. */
+  /* A survey follows each restore of the records, and the replaced ones may return later. */
   :: d_step { copy_record(backup, record) }
-  :: d_step { copy_record(record, backup);
-       record.last_grant = (highest_grant > record.last_grant -> highest_grant : record.last_grant) }
+  :: d_step { copy_record(record, backup); survey_grants() }
+  :: d_step { copy_record(replaced, record); copy_record(record, backup); copy_record(backup, replaced); survey_grants() }
   od
 }

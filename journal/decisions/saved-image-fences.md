@@ -20,4 +20,6 @@ Reports need no order and no trust in the records, so a host can repeat them aft
 
 The check is conservative in three cases: a power loss between a start's fence and its report, a host that was confirmed down with a later grant, and records that lack more than the last snapshot. Two generations of records that gave one number to different snapshots could hide a write; that needs a snapshot whose grant reached no replica.
 
-`model/savedimage.pml` checks the rule in 127,584 states. `TestSavedImagesUnderRandomFaults` checks the core in both directions.
+`model/savedimage.pml` checks the rule in 233,063 states. `TestSavedImagesUnderRandomFaults` checks the core in both directions.
+
+Its first 20,000 seeds found two mistakes that 3,000 and the model had not. The numbers of the saved copy's failed attempts counted as checked, but one that reached no replica was issued again after a restore, for an import whose fence a snapshot then hid. And a boot did not wait for the check while the VM's record was stale, so its failure lost the image. The check needs no more than the boot does, and no longer asks about staleness.

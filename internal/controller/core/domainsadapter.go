@@ -43,7 +43,7 @@ func (d domainVM) answerRequest(h *host, request *nodepb.DomainRequest) {
 	} else {
 		facts.Explanation = reason + "; " + remedy
 	}
-	facts.CheckImage, facts.IsStale = sync.OnceValue(d.checkImage), v.grants.IsStale()
+	facts.CheckImage = sync.OnceValue(d.checkImage)
 	action, reason := domains.Decide(request, facts)
 	if answer.IsInactive = !v.IsActive && v.Start == nil && v.attempt == nil; request.SavedImageId != 0 && request.SavedImageId == v.SavedImageId {
 		answer.SavedDiskStates = v.SavedDiskStates

@@ -87,6 +87,10 @@ func (d domainVM) offerImage(image *nodepb.SavedImage) {
 // mergeImage keeps the image of the later copy. isFromHolder is set if the records give the image's grant to its sender.
 func (d domainVM) mergeImage(image *nodepb.SavedImage, isFromHolder bool) {
 	v, recordedNumber := d.vm, domains.GetCopyGrantNumber(d.vm.Vm)
+	var snapshotNumber uint32
+	if image.Id == v.SavedCopy.GetImageId() {
+		snapshotNumber = v.SavedCopy.SnapshotGrantNumber
+	}
 	if image.Id != v.SavedImageId {
 		if image.GrantNumber < recordedNumber || image.GrantNumber == recordedNumber && !isFromHolder {
 			return
@@ -98,23 +102,19 @@ func (d domainVM) mergeImage(image *nodepb.SavedImage, isFromHolder bool) {
 		v.edit().SavedDiskStates = image.DiskStates
 	}
 	if image.GrantNumber > recordedNumber {
-		v.edit().SavedCopy = &record.SavedCopy{ImageId: image.Id, GrantNumber: image.GrantNumber}
+		v.edit().SavedCopy = &record.SavedCopy{ImageId: image.Id, GrantNumber: image.GrantNumber, SnapshotGrantNumber: snapshotNumber}
 		v.edit().SavedGrantNumber = max(v.SavedGrantNumber, image.GrantNumber)
 	}
 }
 
 // checkImage returns whether the saved image of a VM without a copy has its disks' last write. Its caller repeats it while that is undecided.
 func (d domainVM) checkImage() domains.ImageVerdict {
-	c, v := d.core, d.vm
+	v := d.vm
 	if v.SavedImageId == 0 && v.image.deferredImage == nil {
 		return domains.ImageVerdict{}
 	}
 	if _, err := v.grants.Authorize(grants.ForGrant); err != nil {
 		return domains.NewUndecidedVerdict(status.Convert(err).Message())
-	}
-	if v.grants.IsStale() {
-		reason, remedy := c.explainStaleness(v)
-		return domains.NewUndecidedVerdict(reason + "; " + remedy)
 	}
 	if index := slices.IndexFunc(v.reporters, func(h *host) bool { return hasCopy(h.reports[v.Spec.Id]) }); index >= 0 {
 		return domains.NewUndecidedVerdict(v.reporters[index].Name + " has a copy of the VM")
@@ -196,10 +196,13 @@ func (e snapshotsEnvironment) KeepSavedImage(diskID uint64, issueGrants func() e
 		return fmt.Errorf("VM %q may have a saved image: %s", v.Spec.Name, verdict.Reason)
 	}
 	err := issueGrants() // checkImage has reconciled the disks, so only these grants raise the number.
+	if v.SavedImageId == 0 {
+		return err
+	}
+	// Without the verdict, an earlier snapshot counts no longer: another generation may have used a number below it.
+	v.edit().SavedCopy = &record.SavedCopy{ImageId: v.SavedImageId, GrantNumber: domains.GetCopyGrantNumber(v.Vm)}
 	if verdict.CurrentID != 0 {
-		v.edit().SavedGrantNumber = v.LastGrantNumber
-	} else if v.SavedImageId != 0 {
-		v.edit().SavedGrantNumber = domains.GetCopyGrantNumber(v.Vm) // Another generation may have used a number between the two.
+		v.edit().SavedGrantNumber, v.edit().SavedCopy.SnapshotGrantNumber = v.LastGrantNumber, v.LastGrantNumber
 	}
 	return err
 }

@@ -347,6 +347,25 @@ func TestSavedImageIsRefusedWhileAHostThatWasConfirmedDownCanWrite(t *testing.T)
 	require.ErrorContains(t, f.startDomain(f.hosts[1], image), "host-0 was confirmed down")
 }
 
+func TestSavedImageIsRefusedAfterAWriteUnderTheNumberOfItsFailedAttempt(t *testing.T) {
+	f := newDomainFixture(t, 1)
+	olderBackup := f.TakeSnapshot()
+	require.NoError(t, f.startDomain(f.hosts[0], memoryImage{}))
+	coretest.MustCall(f.Cluster, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Destination: "host-1", MaxAttemptCount: 1})
+	f.Sleep(time.Second)
+	image := f.saveDomain()
+	backup := f.TakeSnapshot()
+	f.RestoreEtcd(olderBackup)
+	f.waitForLeader()
+	f.importDisk(0)
+	require.Greater(t, f.writeCount, image.writeCount)
+	f.Sleep(time.Minute)
+	require.True(t, f.takeSnapshot(&apiv1.CreateSnapshotRequest{DiskName: "vm-0"}))
+	f.RestoreEtcd(backup)
+	f.waitForLeader()
+	require.ErrorContains(t, f.startDomain(f.hosts[0], image), "have been used")
+}
+
 // TestSavedImagesUnderRandomFaults requires that a restored image has the disks' last write, and that such an image is restored.
 func TestSavedImagesUnderRandomFaults(t *testing.T) {
 	for seed := range *coretest.SeedCount {

@@ -528,11 +528,13 @@ func (x *Vm) GetSavedCopy() *SavedCopy {
 // SavedCopy is the last copy that has ended with an image current. It applies only while
 // Vm.saved_image_id is image_id, so a controller that ignores it leaves no wrong value.
 type SavedCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ImageId       uint64                 `protobuf:"fixed64,1,opt,name=image_id,json=imageId,proto3" json:"image_id,omitempty"`
-	GrantNumber   uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ImageId     uint64                 `protobuf:"fixed64,1,opt,name=image_id,json=imageId,proto3" json:"image_id,omitempty"`
+	GrantNumber uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	// The last grant of a snapshot before which the image was found current, or zero.
+	SnapshotGrantNumber uint32 `protobuf:"varint,3,opt,name=snapshot_grant_number,json=snapshotGrantNumber,proto3" json:"snapshot_grant_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SavedCopy) Reset() {
@@ -575,6 +577,13 @@ func (x *SavedCopy) GetImageId() uint64 {
 func (x *SavedCopy) GetGrantNumber() uint32 {
 	if x != nil {
 		return x.GrantNumber
+	}
+	return 0
+}
+
+func (x *SavedCopy) GetSnapshotGrantNumber() uint32 {
+	if x != nil {
+		return x.SnapshotGrantNumber
 	}
 	return 0
 }
@@ -1187,10 +1196,11 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
 	"\r_max_throttleB\x19\n" +
-	"\x17_dirty_bytes_per_secondJ\x04\b@\x10A\"I\n" +
+	"\x17_dirty_bytes_per_secondJ\x04\b@\x10A\"}\n" +
 	"\tSavedCopy\x12\x19\n" +
 	"\bimage_id\x18\x01 \x01(\x06R\aimageId\x12!\n" +
-	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\"^\n" +
+	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x122\n" +
+	"\x15snapshot_grant_number\x18\x03 \x01(\rR\x13snapshotGrantNumber\"^\n" +
 	"\vWaveArrival\x12\x17\n" +
 	"\awave_id\x18\x01 \x01(\x06R\x06waveId\x12\x1d\n" +
 	"\n" +

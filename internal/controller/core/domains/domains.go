@@ -34,8 +34,6 @@ type Facts struct {
 	IsAccepted bool
 	// Explanation is the reason that the VM shows.
 	Explanation string
-	// IsStale is set while a host may run the VM under a grant that its record lacks.
-	IsStale bool
 	// CheckImage is called only for a VM without a copy, and may ask the store nodes.
 	CheckImage func() ImageVerdict
 }
@@ -100,8 +98,8 @@ func decideStart(request *nodepb.DomainRequest, facts Facts) (action Action, rea
 		return Begin, ""
 	}
 	switch isRestore, image := request.SavedImageId != 0, facts.CheckImage(); {
-	// A boot waits too, so that its failure keeps the image. It needs the same nodes, unless the VM is stale.
-	case image.IsUndecided && (isRestore || !facts.IsStale):
+	// A boot waits too, so that its failure keeps the image. It needs the same nodes.
+	case image.IsUndecided:
 		return Wait, image.Reason
 	case isRestore && request.SavedImageId != image.CurrentID:
 		return Refuse, cmp.Or(image.Reason, fmt.Sprintf("the disks of VM %q have been used since this image was saved; remove the image and boot the domain", name))

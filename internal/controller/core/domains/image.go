@@ -19,6 +19,15 @@ func GetCopyGrantNumber(vm *record.Vm) uint32 {
 	return min(vm.SavedGrantNumber, vm.Owner.GetGrantNumber()) // A leader of release 0.4.0 has recorded the image.
 }
 
+// getCheckedGrantNumber returns the grant up to which the fence of a snapshot hides no write. vm.SavedGrantNumber
+// also covers failed attempts, whose numbers may have reached no replica, so that another generation has issued them again.
+func getCheckedGrantNumber(vm *record.Vm) uint32 {
+	if vm.SavedCopy.GetImageId() == vm.SavedImageId {
+		return max(vm.SavedCopy.GetGrantNumber(), vm.SavedCopy.GetSnapshotGrantNumber())
+	}
+	return vm.SavedGrantNumber
+}
+
 // IsImageOutdated takes one survey with a quorum for each disk of vm.
 func IsImageOutdated(vm *record.Vm, surveys []*segments.Survey) bool {
 	var snapshotNumbers []uint32
@@ -27,14 +36,14 @@ func IsImageOutdated(vm *record.Vm, surveys []*segments.Survey) bool {
 			continue
 		} else if !isSnapshotFence(survey) {
 			return true
-		} else if number > vm.SavedGrantNumber {
+		} else if number > getCheckedGrantNumber(vm) {
 			snapshotNumbers = append(snapshotNumbers, number)
 		}
 	}
 	// The fence of a snapshot that the record lacks can hide that of any grant between the two.
 	slices.Sort(snapshotNumbers)
 	for index, number := range snapshotNumbers {
-		if number != vm.SavedGrantNumber+uint32(index)+1 {
+		if number != getCheckedGrantNumber(vm)+uint32(index)+1 {
 			return true
 		}
 	}
