@@ -123,6 +123,20 @@ func (e storageEnvironment) IsDiskUnusedSince(diskID uint64, grantNumber uint32)
 	return e.c.disks[diskID].ledger.IsUnusedSince(grantNumber)
 }
 
+func (e storageEnvironment) GetSupersededGrant(diskID uint64) uint32 {
+	d := e.c.disks[diskID]
+	latestNumber := d.LastGrantNumber
+	switch v := d.vm; {
+	case v != nil && v.IsActive:
+		latestNumber = v.Owner.GetGrantNumber() // The grants of its open and failed attempts are higher.
+	case d.OperatorGrantNumber != 0:
+		latestNumber = d.OperatorGrantNumber
+	case v != nil:
+		latestNumber = v.LastGrantNumber
+	}
+	return max(latestNumber, 1) - 1
+}
+
 func (e storageEnvironment) EndOverdueGrant(diskID uint64) {
 	e.c.disks[diskID].ledger.EndOverdueOperatorGrant()
 }

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
@@ -59,6 +60,24 @@ func TestPositionsAreExactOnlyIfTheLastUserHasLeftThem(t *testing.T) {
 	releaseGrant(c, third, 40)
 	releaseGrant(c, second, 30)
 	require.Equal(t, []uint64{40, 40, 40}, listLogPositions(diskID, c.GrantDisk("vm-0").ExactStoreState))
+}
+
+func TestMergedPositionsOfAnEarlyReleaseAreNotExact(t *testing.T) {
+	for _, wasLoadedByRelease4 := range []bool{false, true} {
+		c := coretest.NewCluster(t, 1, 1, 3)
+		created := c.CreateVM("vm", "")
+		diskID := created.Spec.Disks[0].Id
+		c.ExitGuestWithState(created, encodeMemberState(c, diskID, created.GrantNumber, 10))
+		coretest.RestartWithEditedRecords(c, func(stored *record.Disk) {
+			stored.ExactStoreState, stored.IsStoreStateExact, stored.ExactGrantNumber, stored.ExactVersions = nil, false, 0, nil
+			if wasLoadedByRelease4 {
+				stored.ExactStoreState, stored.ExactGrantNumber = stored.StoreState, created.GrantNumber
+			}
+		})
+		grant := c.GrantDisk("vm-0")
+		require.Empty(t, listLogPositions(diskID, grant.ExactStoreState))
+		require.Equal(t, []uint64{10, 10, 10}, listLogPositions(diskID, grant.MergedStoreState))
+	}
 }
 
 func TestMergeKeepsThePositionOfTheCurrentIncarnation(t *testing.T) {

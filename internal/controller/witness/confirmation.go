@@ -48,7 +48,7 @@ func (t *Tracker) Confirm(code string) (isApplied bool, err error) {
 	unchecked := t.listUncheckedWitnesses()
 	t.editLineage()
 	t.lineage = &record.Lineage{
-		RecordsId: newID(t.config.Random), AcceptedTerm: max(term.Term+1, uint64(t.now.UnixMilli())), NeedsRestoreMarks: true, IsNewGeneration: true,
+		RecordsId: newGenerationID(t.lineage.RecordsId, t.config.Random), AcceptedTerm: max(term.Term+1, uint64(t.now.UnixMilli())), NeedsRestoreMarks: true, IsNewGeneration: true,
 		ConfirmationCode: code, Witnesses: witnesses, TermStarts: []*record.TermStart{{Term: term.Term, Id: term.Id}}, Parent: parent,
 		UncheckedWitnesses: unchecked,
 	}
@@ -57,7 +57,7 @@ func (t *Tracker) Confirm(code string) (isApplied bool, err error) {
 
 // listUncheckedWitnesses returns the absent witnesses, if only their absence keeps the records closed.
 func (t *Tracker) listUncheckedWitnesses() []*record.Witness {
-	if t.phase != phaseClosed || t.lineage.Dispute != "" || t.lineage.IsNewGeneration || slices.ContainsFunc(t.lineage.Witnesses, t.hasDisagreed) {
+	if t.phase != phaseClosed || t.lineage.Dispute != "" || t.lineage.IsNewGeneration || slices.ContainsFunc(t.lineage.Witnesses, t.hasDisagreed) || t.rollbackProof != nil {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(t.lineage.Witnesses), t.isAgreeing)

@@ -44,6 +44,21 @@ func StartLineage(previous *record.Leadership, term uint64, random *rand.Rand) *
 
 func newID(random *rand.Rand) uint64 { return random.Uint64() | 1 }
 
+// clusterIDMask selects the bits of a RecordsId that each later generation inherits.
+const clusterIDMask = 0xffffffff << 32
+
+func newGenerationID(parentID uint64, random *rand.Rand) uint64 {
+	for {
+		if id := parentID&clusterIDMask | newID(random)&^clusterIDMask; id != parentID {
+			return id
+		}
+	}
+}
+
+func isSameCluster(recordsID, otherID uint64) bool {
+	return recordsID&clusterIDMask != 0 && (recordsID^otherID)&clusterIDMask == 0
+}
+
 // A revocation uses the records too, because nodes compare their revocations only beside a position.
 var usedKeyPrefixes = []string{(&record.Disk{}).GetKey(), (&record.Vm{}).GetKey(), strings.TrimSuffix((&record.Revocation{}).GetKey(), "/")}
 
@@ -76,6 +91,9 @@ func CheckPosition(lineage *record.Lineage, position *nodepb.LogPosition, now ti
 		// No confirmation could exceed a term that is ahead of the clock.
 		if position.IsUnused || term < lineage.AcceptedTerm || lineage.AcceptedTerm != 0 && term > uint64(now.UnixMilli()) {
 			return nil
+		}
+		if isSameCluster(position.RecordsId, lineage.RecordsId) {
+			return fmt.Errorf("%w to before a confirmation", errRolledBack)
 		}
 		return errForeign
 	}

@@ -75,9 +75,11 @@ func (t *Tracker) recordRefusal(node *record.Witness, report *Report, cause erro
 	if report.IsStore && report.CanWitness {
 		t.refusals[getKey(node)] = refusal{node: node, cause: cause, time: t.now}
 	}
-	// Records without a witness, as during an upgrade, have only the word of the other store nodes.
-	isDisproved := t.lineage.IsUnused || slices.ContainsFunc(t.lineage.Witnesses, t.hasDisagreed) ||
-		len(t.lineage.Witnesses) == 0 && report.IsStore && errors.Is(cause, errRolledBack)
+	// The witnesses may have been rolled back with the records, or replaced since. A directory of another cluster proves nothing.
+	if report.IsStore && errors.Is(cause, errRolledBack) {
+		t.rollbackProof = cause
+	}
+	isDisproved := t.lineage.IsUnused || slices.ContainsFunc(t.lineage.Witnesses, t.hasDisagreed) || t.rollbackProof != nil
 	if isDisproved && t.phase != phaseClosed && !t.isStopped() {
 		t.editLineage().Dispute = cause.Error()
 	}

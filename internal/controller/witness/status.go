@@ -21,7 +21,7 @@ func (t *Tracker) GetState() apiv1.RecordsState {
 	switch {
 	case t.lineage.RecordsId != t.config.Lineage.RecordsId:
 		return apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES
-	case t.lineage.Dispute != "" || slices.ContainsFunc(t.lineage.Witnesses, t.hasDisagreed):
+	case t.lineage.Dispute != "" || t.rollbackProof != nil || slices.ContainsFunc(t.lineage.Witnesses, t.hasDisagreed):
 		return apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION
 	case t.phase != phaseOpen:
 		return apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES
@@ -64,6 +64,9 @@ func (t *Tracker) Describe() *apiv1.Reconciliation {
 		} else if dispute == "" && t.hasDisagreed(w) {
 			dispute = t.refusals[getKey(w)].cause.Error()
 		}
+	}
+	if dispute == "" && t.rollbackProof != nil {
+		dispute = t.rollbackProof.Error()
 	}
 	witnessRemedy := strings.Join(problems, ", ") + "; start %s with its data, or run `drainless cluster reconcile`"
 	switch {

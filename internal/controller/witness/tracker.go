@@ -87,6 +87,8 @@ type Tracker struct {
 	refusals map[nodeKey]refusal
 	// refusalTime is when a node of either kind was last refused.
 	refusalTime time.Time
+	// rollbackProof is the latest refusal of a store node that has seen later writes of this cluster, or nil.
+	rollbackProof error
 
 	continuousControllers, controllerMachines map[string]bool
 	// isEtcdContinuous is set once one of Config.ContinuousTerms is known to have had open records.
@@ -170,7 +172,7 @@ func (t *Tracker) editLineage() *record.Lineage {
 
 // settle opens the records and advances the witnessed position as far as the facts allow.
 func (t *Tracker) settle() {
-	if t.isStopped() {
+	if t.isStopped() || t.rollbackProof != nil {
 		return
 	}
 	witnesses := t.lineage.Witnesses

@@ -137,6 +137,42 @@ func TestStateAfterAFault(t *testing.T) {
 	}
 }
 
+func TestAnyStoreNodeWithLaterWritesClosesTheRecords(t *testing.T) {
+	for name, advance := range map[string]func(*cluster){
+		"a write": func(c *cluster) { c.writeRecord(); c.settle() },
+		"a confirmation": func(c *cluster) {
+			c.restartControllers(c.etcd)
+			require.NoError(t, c.confirmRecords())
+			c.connectStores(c.stores...)
+		},
+	} {
+		for _, isLate := range []bool{false, true} {
+			c := startCluster(3)
+			snapshot, earlier := c.etcd, c.tracker.GetWitnessedPosition()
+			advance(c)
+			other := &storeNode{name: "other", position: &nodelink.PositionTracker{}}
+			other.position.FollowPosition(c.tracker.GetWitnessedPosition())
+			c.restartControllers(snapshot)
+			for _, s := range c.stores {
+				s.position = &nodelink.PositionTracker{}
+				s.position.FollowPosition(earlier)
+			}
+			if !isLate {
+				c.connectStore(other)
+			}
+			c.connectStores(c.stores...)
+			require.Equal(t, isLate, c.tracker.IsOpen(), name)
+			c.connectStores(other)
+			records := c.tracker.Describe()
+			require.Equal(t, awaitingConfirmation, records.State, name)
+			require.Contains(t, records.Cause, "store node other is refused: the controllers' records were rolled back", name)
+			require.NoError(t, c.confirmRecords())
+			c.connectStores(append(c.stores, other)...)
+			require.Equal(t, open, c.tracker.GetState(), name)
+		}
+	}
+}
+
 func TestWriteIsReleasedByAWitnessOnAnotherMachineThanAController(t *testing.T) {
 	c := startCluster(3)
 	c.tracker.RecordController(witness.Controller{Name: voters[0], MachineID: c.stores[0].machineID})

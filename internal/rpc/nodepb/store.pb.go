@@ -2057,8 +2057,10 @@ type AdmitStore struct {
 	OutdatedSegments []*SegmentVersion `protobuf:"bytes,21,rep,name=outdated_segments,json=outdatedSegments,proto3" json:"outdated_segments,omitempty"`
 	// The last boot of the node that any leader has admitted before this Hello, or zero if that is uncertain.
 	PreviousBootId uint64 `protobuf:"fixed64,30,opt,name=previous_boot_id,json=previousBootId,proto3" json:"previous_boot_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For at least each disk of which the node has an unverified replica, or lacks one. It omits a grant_number of zero.
+	SupersededGrants []*SupersededGrants `protobuf:"bytes,40,rep,name=superseded_grants,json=supersededGrants,proto3" json:"superseded_grants,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdmitStore) Reset() {
@@ -2133,6 +2135,66 @@ func (x *AdmitStore) GetPreviousBootId() uint64 {
 	return 0
 }
 
+func (x *AdmitStore) GetSupersededGrants() []*SupersededGrants {
+	if x != nil {
+		return x.SupersededGrants
+	}
+	return nil
+}
+
+// SupersededGrants says that a later holder may have written to the disk, so no holder up to grant_number knows its last write.
+type SupersededGrants struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	GrantNumber   uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupersededGrants) Reset() {
+	*x = SupersededGrants{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupersededGrants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupersededGrants) ProtoMessage() {}
+
+func (x *SupersededGrants) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupersededGrants.ProtoReflect.Descriptor instead.
+func (*SupersededGrants) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SupersededGrants) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *SupersededGrants) GetGrantNumber() uint32 {
+	if x != nil {
+		return x.GrantNumber
+	}
+	return 0
+}
+
 type SegmentVersion struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	DiskId               uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
@@ -2144,7 +2206,7 @@ type SegmentVersion struct {
 
 func (x *SegmentVersion) Reset() {
 	*x = SegmentVersion{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2218,7 @@ func (x *SegmentVersion) String() string {
 func (*SegmentVersion) ProtoMessage() {}
 
 func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2231,7 @@ func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentVersion.ProtoReflect.Descriptor instead.
 func (*SegmentVersion) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SegmentVersion) GetDiskId() uint64 {
@@ -2203,7 +2265,7 @@ type SearchFormerReplicas struct {
 
 func (x *SearchFormerReplicas) Reset() {
 	*x = SearchFormerReplicas{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2277,7 @@ func (x *SearchFormerReplicas) String() string {
 func (*SearchFormerReplicas) ProtoMessage() {}
 
 func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2290,7 @@ func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchFormerReplicas.ProtoReflect.Descriptor instead.
 func (*SearchFormerReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SearchFormerReplicas) GetSets() []*FormerReplicaSet {
@@ -2252,7 +2314,7 @@ type FormerReplicaSet struct {
 
 func (x *FormerReplicaSet) Reset() {
 	*x = FormerReplicaSet{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2326,7 @@ func (x *FormerReplicaSet) String() string {
 func (*FormerReplicaSet) ProtoMessage() {}
 
 func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2339,7 @@ func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplicaSet.ProtoReflect.Descriptor instead.
 func (*FormerReplicaSet) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FormerReplicaSet) GetDiskId() uint64 {
@@ -2328,7 +2390,7 @@ type FormerReplica struct {
 
 func (x *FormerReplica) Reset() {
 	*x = FormerReplica{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2402,7 @@ func (x *FormerReplica) String() string {
 func (*FormerReplica) ProtoMessage() {}
 
 func (x *FormerReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2415,7 @@ func (x *FormerReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplica.ProtoReflect.Descriptor instead.
 func (*FormerReplica) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FormerReplica) GetStore() string {
@@ -2389,7 +2451,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2463,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2476,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -2433,7 +2495,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2507,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2520,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -2479,7 +2541,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2553,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2566,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{26}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -2525,7 +2587,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2599,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2612,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{27}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -2574,7 +2636,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2648,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2661,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{28}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -2633,7 +2695,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2707,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2720,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{29}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -2687,7 +2749,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2761,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2774,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{30}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -2769,7 +2831,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2843,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2856,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{31}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -2832,7 +2894,7 @@ type DescribeSegments struct {
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2906,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2919,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{32}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -3069,7 +3131,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigest\x12\x1f\n" +
 	"\vprobed_host\x18Z \x01(\tR\n" +
 	"probedHostB\x06\n" +
-	"\x04body\"\xbe\x02\n" +
+	"\x04body\"\x8b\x03\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
 	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12.\n" +
@@ -3078,7 +3140,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x18can_list_former_replicas\x18\n" +
 	" \x01(\bR\x15canListFormerReplicas\x12I\n" +
 	"\x11outdated_segments\x18\x15 \x03(\v2\x1c.drainless.v1.SegmentVersionR\x10outdatedSegments\x12(\n" +
-	"\x10previous_boot_id\x18\x1e \x01(\x06R\x0epreviousBootId\"t\n" +
+	"\x10previous_boot_id\x18\x1e \x01(\x06R\x0epreviousBootId\x12K\n" +
+	"\x11superseded_grants\x18( \x03(\v2\x1e.drainless.v1.SupersededGrantsR\x10supersededGrants\"N\n" +
+	"\x10SupersededGrants\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12!\n" +
+	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\"t\n" +
 	"\x0eSegmentVersion\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -3140,7 +3206,7 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*StoreMessage)(nil),         // 0: drainless.v1.StoreMessage
 	(*StorePosition)(nil),        // 1: drainless.v1.StorePosition
@@ -3162,32 +3228,33 @@ var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*KnownGrant)(nil),           // 17: drainless.v1.KnownGrant
 	(*StoreCommand)(nil),         // 18: drainless.v1.StoreCommand
 	(*AdmitStore)(nil),           // 19: drainless.v1.AdmitStore
-	(*SegmentVersion)(nil),       // 20: drainless.v1.SegmentVersion
-	(*SearchFormerReplicas)(nil), // 21: drainless.v1.SearchFormerReplicas
-	(*FormerReplicaSet)(nil),     // 22: drainless.v1.FormerReplicaSet
-	(*FormerReplica)(nil),        // 23: drainless.v1.FormerReplica
-	(*InstallSegments)(nil),      // 24: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),          // 25: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),          // 26: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),    // 27: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),    // 28: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),        // 29: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),         // 30: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),    // 31: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),     // 32: drainless.v1.DescribeSegments
-	(*LogPosition)(nil),          // 33: drainless.v1.LogPosition
-	(*Origin)(nil),               // 34: drainless.v1.Origin
-	(*v1.GrantDiskResponse)(nil), // 35: drainless.v1.GrantDiskResponse
+	(*SupersededGrants)(nil),     // 20: drainless.v1.SupersededGrants
+	(*SegmentVersion)(nil),       // 21: drainless.v1.SegmentVersion
+	(*SearchFormerReplicas)(nil), // 22: drainless.v1.SearchFormerReplicas
+	(*FormerReplicaSet)(nil),     // 23: drainless.v1.FormerReplicaSet
+	(*FormerReplica)(nil),        // 24: drainless.v1.FormerReplica
+	(*InstallSegments)(nil),      // 25: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),          // 26: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),          // 27: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),    // 28: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),    // 29: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),        // 30: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),         // 31: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),    // 32: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),     // 33: drainless.v1.DescribeSegments
+	(*LogPosition)(nil),          // 34: drainless.v1.LogPosition
+	(*Origin)(nil),               // 35: drainless.v1.Origin
+	(*v1.GrantDiskResponse)(nil), // 36: drainless.v1.GrantDiskResponse
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
 	4,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
-	33, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
+	34, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
 	1,  // 3: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
 	1,  // 4: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
 	15, // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 6: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	34, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	35, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
 	1,  // 8: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
 	15, // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
 	6,  // 10: drainless.v1.StoreHeartbeat.snapshots:type_name -> drainless.v1.SnapshotReport
@@ -3197,37 +3264,38 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	8,  // 14: drainless.v1.SnapshotReport.manifests:type_name -> drainless.v1.SnapshotManifest
 	9,  // 15: drainless.v1.SnapshotManifest.disks:type_name -> drainless.v1.ManifestDisk
 	8,  // 16: drainless.v1.ExchangeManifests.manifests:type_name -> drainless.v1.SnapshotManifest
-	35, // 17: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
+	36, // 17: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
 	12, // 18: drainless.v1.StartTask.copy:type_name -> drainless.v1.SnapshotCopy
 	16, // 19: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
 	17, // 20: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
 	19, // 21: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	24, // 22: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	25, // 23: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	26, // 24: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	27, // 25: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	29, // 26: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	32, // 27: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	21, // 28: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	25, // 22: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	26, // 23: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	27, // 24: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	28, // 25: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	30, // 26: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	33, // 27: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	22, // 28: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
 	14, // 29: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
 	11, // 30: drainless.v1.StoreCommand.start_task:type_name -> drainless.v1.StartTask
 	10, // 31: drainless.v1.StoreCommand.exchange_manifests:type_name -> drainless.v1.ExchangeManifests
-	33, // 32: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
-	33, // 33: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
-	20, // 34: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
-	22, // 35: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	23, // 36: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	28, // 37: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	30, // 38: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	31, // 39: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	31, // 40: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	0,  // 41: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	18, // 42: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	42, // [42:43] is the sub-list for method output_type
-	41, // [41:42] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	34, // 32: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	34, // 33: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
+	21, // 34: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	20, // 35: drainless.v1.AdmitStore.superseded_grants:type_name -> drainless.v1.SupersededGrants
+	23, // 36: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	24, // 37: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	29, // 38: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	31, // 39: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	32, // 40: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	32, // 41: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	0,  // 42: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	18, // 43: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	43, // [43:44] is the sub-list for method output_type
+	42, // [42:43] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -3267,7 +3335,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -93,6 +93,8 @@ func (s *segment) admitHostRequest(request *wire.Message, grant *vdisk.Grant, is
 func (s *segment) verifyOwnerPosition(request *wire.Message, grant *vdisk.Grant) {
 	switch {
 	case request.Flags&wire.FlagInexactPosition != 0:
+	case s.node.witness.isGrantSuperseded(grant):
+		// A rollback may have undone the later grant's fence together with its writes.
 	case request.Position.Incarnation == 0 && grant.Number == 1:
 		// The disk's first owner would remember any acknowledgement.
 		s.verifyPosition(wire.Position{Incarnation: s.incarnation})
@@ -154,6 +156,12 @@ func (w *witness) hasNoEarlierProcess() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.isNewIncarnation
+}
+
+func (w *witness) isGrantSuperseded(grant *vdisk.Grant) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return grant.Number <= w.supersededGrants[grant.Disk]
 }
 
 // hasPosition accepts a position without a boot, which stands for no acknowledgement.

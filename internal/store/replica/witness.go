@@ -51,7 +51,9 @@ type witness struct {
 	isIncarnationUnsaved bool
 	isAdmitted           bool
 	// requiredVersions has the AdmitStore.OutdatedSegments of the first admission, and is nil before it.
-	requiredVersions  map[engine.SegmentKey]uint32
+	requiredVersions map[engine.SegmentKey]uint32
+	// supersededGrants has the nodepb.SupersededGrants of that admission, which cover every write before this boot.
+	supersededGrants  map[vdisk.ID]uint32
 	confirmedPeers    map[string]bool
 	isMetadataUnsaved bool
 	nextSaveTime      time.Duration
@@ -193,7 +195,10 @@ func (w *witness) applyAdmission(incarnation uint64, admission *nodepb.AdmitStor
 		w.replaceIncarnation("controller")
 	default:
 		if w.requiredVersions == nil {
-			w.requiredVersions = map[engine.SegmentKey]uint32{}
+			w.requiredVersions, w.supersededGrants = map[engine.SegmentKey]uint32{}, map[vdisk.ID]uint32{}
+			for _, superseded := range admission.GetSupersededGrants() {
+				w.supersededGrants[vdisk.ID(superseded.GetDiskId())] = superseded.GetGrantNumber()
+			}
 			for _, outdated := range admission.GetOutdatedSegments() {
 				w.requiredVersions[engine.SegmentKey{Disk: vdisk.ID(outdated.GetDiskId()), Index: outdated.GetIndex()}] = outdated.GetConfigurationVersion()
 			}

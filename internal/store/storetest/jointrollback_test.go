@@ -1,6 +1,7 @@
 package storetest_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,16 +9,28 @@ import (
 
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
+	"drainless/internal/testing/knownissue"
 )
 
 // TestWriteSurvivesASourceThatForgetsItsMove rolls a source back to before a joint configuration that neither
 // the host nor the leaving voter has. Those three then reach only each other, and the host writes.
 func TestWriteSurvivesASourceThatForgetsItsMove(t *testing.T) {
-	t.Run("without a controller", func(t *testing.T) { checkSourceThatForgetsItsMove(t, newMoveFixture(t), false) })
-	t.Run("with one that dies after the admission", func(t *testing.T) { checkSourceThatForgetsItsMove(t, newMoveFixture(t), true) })
+	t.Run("without a controller", func(t *testing.T) { require.Equal(t, []value{2}, runSourceThatForgetsItsMove(t, false, false)) })
+	t.Run("with one that dies after the admission", func(t *testing.T) { require.Equal(t, []value{2}, runSourceThatForgetsItsMove(t, true, false)) })
 }
 
-func checkSourceThatForgetsItsMove(t *testing.T, f *fixture, isAdmitted bool) {
+func TestWriteSurvivesASourceAndAControllerThatForgetAMove(t *testing.T) {
+	var violation error
+	if values := runSourceThatForgetsItsMove(t, true, true); values[0] != 2 {
+		violation = fmt.Errorf("a quorum returns %v, expected the completed write of 2", values)
+	}
+	knownissue.ExpectFailure(t, "restored-controller-confirms-forgetful-source", violation)
+}
+
+// runSourceThatForgetsItsMove returns the read of the written block. With isRestored, the admission lacks the joint configuration.
+func runSourceThatForgetsItsMove(t *testing.T, isAdmitted, isRestored bool) []value {
+	f := newMoveFixture(t)
+	initialConfig := f.disk.Configs[0]
 	o := f.coldStart("a")
 	f.write(o, 0, 1)
 	f.RunFor(20 * time.Second)
@@ -36,8 +49,13 @@ func checkSourceThatForgetsItsMove(t *testing.T, f *fixture, isAdmitted bool) {
 	f.Nodes[1].RollBack(snapshot)
 	f.Authority.SetIgnoresHeartbeats(isAdmitted)
 	f.Authority.SetDown(!isAdmitted)
+	jointConfig := f.disk.Configs[0]
+	if isRestored {
+		f.disk.Configs[0] = initialConfig
+	}
 	f.Nodes[1].Start()
 	f.Authority.SetDown(true)
+	f.disk.Configs[0] = jointConfig
 	write := f.submit(o, newWrite(0, 1, 2))
 	f.RunUntil(scriptTimeout, func() bool { return f.finished[write] })
 
@@ -48,5 +66,5 @@ func checkSourceThatForgetsItsMove(t *testing.T, f *fixture, isAdmitted bool) {
 	f.waitUntil(func() bool { return f.disk.Configs[0].Version > 2 })
 	require.NoError(t, o.attachment.UpdateSegments(f.disk.Tokens))
 	f.waitFor(write)
-	require.Equal(t, []value{2}, f.readWithout(o, 1, 0, 1))
+	return f.readWithout(o, 1, 0, 1)
 }

@@ -88,6 +88,38 @@ func checkShortRollbackWaitsForTheAbsentVoter(t testing.TB) {
 	}
 }
 
+func TestSupersededOwnerVerifiesNoReplicaThatLostItsSuccessorsFence(t *testing.T) {
+	f := newFixture(t)
+	superseded := f.coldStart("stale")
+	f.write(superseded, 0, 1)
+	f.RunFor(20 * time.Second)
+	snapshot := f.Nodes[0].FileSystem.Clone()
+	f.Authority.SetDown(true)
+	resumeSuperseded := f.hold(func(packet *storetest.Packet) bool { return packet.From == "stale" })
+	resumeReports := f.hold(func(packet *storetest.Packet) bool { return packet.Message.Kind >= wire.KindWitness })
+	f.hold(f.selectRequests("a", []int{2}))
+	lost := f.coldStart("a")
+	f.write(lost, 0, 2)
+	lost.host.Crash()
+	f.Nodes[1].Crash()
+	f.Nodes[0].RollBack(snapshot)
+	resumeReports()
+	f.Nodes[0].Start()
+	session, _ := f.Nodes[0].Replica.OpenSession()
+	admission := &nodepb.AdmitStore{SupersededGrants: []*nodepb.SupersededGrants{{DiskId: uint64(f.disk.ID), GrantNumber: 1}}}
+	require.NoError(t, session.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admission}}))
+	resumeSuperseded()
+	staleRead := f.submit(superseded, newRead(0, 1))
+	f.RunFor(scriptTimeout)
+	f.requirePending(staleRead)
+
+	o, read := f.startAndRead(nil)
+	f.RunFor(scriptTimeout)
+	f.requirePending(read)
+	f.Nodes[1].Start()
+	f.requireLastWriteSurvives(o, read)
+}
+
 func TestShortRollbackWaitsForAVoterThatIsBackButSlow(t *testing.T) {
 	for _, kind := range []wire.Kind{wire.KindPullUnsettled, wire.KindCompare, wire.KindPullSettled} {
 		f := newFixture(t)

@@ -57,6 +57,7 @@ func (environment) EndOverdueGrant(uint64)                 {}
 func (environment) RecordRefusal(string, string)           {}
 func (environment) HasGrantEnded(uint64, uint32) bool      { return false }
 func (environment) IsDiskUnusedSince(uint64, uint32) bool  { return false }
+func (environment) GetSupersededGrant(uint64) uint32       { return 0 }
 func (environment) IsDiskDeleted(uint64) bool              { return false }
 func (environment) IsStoreRebooting(string) bool           { return false }
 func (environment) CountHosts() int                        { return 0 }

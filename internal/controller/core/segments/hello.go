@@ -176,17 +176,20 @@ func (m *Manager) applyHelloReports(s *Store, reports helloReports) {
 	m.applyReports(s, reports.remaining)
 }
 
-// listOutdatedSegments returns AdmitStore.OutdatedSegments. A rollback that no heartbeat reveals may have undone a configuration.
-func (m *Manager) listOutdatedSegments(s *Store, reports helloReports) (outdated []*nodepb.SegmentVersion) {
+// describeMissedChanges sets OutdatedSegments and SupersededGrants. A rollback that no heartbeat reveals may have undone a configuration or a fence.
+func (m *Manager) describeMissedChanges(admission *nodepb.AdmitStore, s *Store, reports helloReports) {
 	if s == nil {
-		return nil
+		return
 	}
-	isVisited := map[segmentID]bool{}
+	isVisited, isDiskVisited := map[segmentID]bool{}, map[*Disk]bool{}
 	visitSegment := func(id segmentID, reportedVersion uint32) {
 		if version := id.getGroup().Version; !isVisited[id] && version > max(1, reportedVersion) {
-			outdated = append(outdated, &nodepb.SegmentVersion{DiskId: id.disk.Id, Index: id.index, ConfigurationVersion: version})
+			admission.OutdatedSegments = append(admission.OutdatedSegments, &nodepb.SegmentVersion{DiskId: id.disk.Id, Index: id.index, ConfigurationVersion: version})
 		}
-		isVisited[id] = true
+		if number := m.config.GetSupersededGrant(id.disk.Id); !isDiskVisited[id.disk] && number > 0 {
+			admission.SupersededGrants = append(admission.SupersededGrants, &nodepb.SupersededGrants{DiskId: id.disk.Id, GrantNumber: number})
+		}
+		isVisited[id], isDiskVisited[id.disk] = true, true
 	}
 	for _, report := range reports.remaining {
 		if id, exists := m.findSegment(getReportedName(report)); exists {
@@ -201,7 +204,6 @@ func (m *Manager) listOutdatedSegments(s *Store, reports helloReports) (outdated
 			visitSegment(r.group.segmentID, 0)
 		}
 	}
-	return outdated
 }
 
 func (m *Manager) findSegment(name segmentName) (id segmentID, exists bool) {

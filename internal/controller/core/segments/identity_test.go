@@ -195,3 +195,20 @@ func TestAdmissionListsTheSegmentsWhoseVersionTheNodeLacks(t *testing.T) {
 		require.True(t, proto.Equal(&nodepb.SegmentVersion{DiskId: diskID, ConfigurationVersion: version}, admission.OutdatedSegments[0]))
 	}
 }
+
+func TestAdmissionNamesTheSupersededGrantsOfUnverifiedReplicas(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.WaitForRedundancy()
+	c.ConfirmRunningHostDown(c.Hosts[0])
+	c.StartVM("vm", "host-1")
+	hello := captureHello(c, c.Stores[0])
+	hello.Segments[0].IsUnverified = true
+	var admission *nodepb.AdmitStore
+	c.LastSession++
+	c.Term.Receivers[c.LastSession] = func(command proto.Message) { admission = cmp.Or(admission, command.(*nodepb.StoreCommand).GetAdmit()) }
+	c.Term.Apply(func(leader *core.Core) { leader.ConnectStore(c.Stores[0].Name, c.LastSession, hello) })
+	c.WaitUntil("the node is admitted", func() bool { return admission != nil })
+	require.Len(t, admission.SupersededGrants, 1)
+	require.True(t, proto.Equal(&nodepb.SupersededGrants{DiskId: c.GetFirstDisk().Id, GrantNumber: c.GetVM("vm").GrantNumber - 1}, admission.SupersededGrants[0]))
+}

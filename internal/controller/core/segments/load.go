@@ -36,7 +36,7 @@ type loadedGroup struct {
 // NewDisk returns a disk that LoadDisks has yet to index. It is safe for concurrent use.
 func (m *Manager) NewDisk(value *record.Disk) *Disk {
 	d := &Disk{Disk: value, writes: m.config.Writes, groups: make([]*group, len(value.Segments)), segmentStates: make([]segmentState, len(value.Segments))}
-	d.upgradeExactState()
+	d.dropMergedExactState()
 	for _, config := range value.Segments {
 		d.changeCount += uint64(max(config.Version, 1) - 1)
 	}

@@ -48,6 +48,8 @@ type Environment interface {
 	EndOverdueGrant(diskID uint64)
 	// IsDiskUnusedSince reports whether the disk has no user, and has had no grant above grantNumber.
 	IsDiskUnusedSince(diskID uint64, grantNumber uint32) bool
+	// GetSupersededGrant returns the number below that of the disk's latest user, or zero.
+	GetSupersededGrant(diskID uint64) uint32
 	// GetDiskUser returns the host on which the disk's VM runs, or "", and that VM's key.
 	GetDiskUser(diskID uint64) (hostName string, key cells.Key)
 	CountHosts() int

@@ -133,7 +133,9 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	case result != admissionCurrent && s.IsConnected():
 		return
 	case result != admissionUndecided:
-		m.sendAdmission(session, &nodepb.AdmitStore{OutdatedSegments: m.listOutdatedSegments(s, reports), PreviousBootId: s.getLastAdmittedBoot()})
+		admission := &nodepb.AdmitStore{PreviousBootId: s.getLastAdmittedBoot()}
+		m.describeMissedChanges(admission, s, reports)
+		m.sendAdmission(session, admission)
 	}
 
 	m.DisconnectStore(name)

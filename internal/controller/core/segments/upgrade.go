@@ -1,13 +1,9 @@
 package segments
 
-import (
-	"drainless/internal/rpc/vdisk"
-	"drainless/internal/store/client"
-)
-
-// upgradeExactState takes the merged state that an earlier release has left as that of its last owner.
-func (d *Disk) upgradeExactState() {
-	if d.ExactGrantNumber == 0 && len(d.StoreState) > 0 {
-		d.ExactStoreState, d.ExactGrantNumber = d.StoreState, client.GetStateGrant(vdisk.ID(d.Id), len(d.Segments), d.StoreState)
+// dropMergedExactState undoes the assumption of releases 0.3.0 and 0.4.0 that the merged state of an earlier one was
+// exact. It may have a member's position from before a lost owner. Only MergeStoreState sets ExactVersions.
+func (d *Disk) dropMergedExactState() {
+	if len(d.StoreState) > 0 && len(d.ExactVersions) == 0 {
+		d.ExactStoreState, d.IsStoreStateExact, d.ExactGrantNumber = nil, false, 0
 	}
 }
