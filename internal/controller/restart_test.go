@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/etcd/etcdtest"
+	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/simhost"
 )
 
@@ -47,6 +49,20 @@ func TestOrderlyRestartsBesideADeadControllerNeedNoOperator(t *testing.T) {
 	}
 	require.Equal(t, []string{"first", "second", "third"}, c.listDiskNames())
 	require.Equal(t, generation, c.getRecords().Generation)
+}
+
+func TestRestartCheckFailsOnlyBesideADeadController(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	var members []string
+	for _, p := range c.controllers {
+		members = append(members, p.name+"="+p.peerAddress)
+	}
+	credentials := c.authority.Issue(pki.RoleController, "controller-0")
+	require.NoError(t, etcd.CheckRestart(c.ctx, credentials, nil))
+	c.waitUntil("both peers answer", func() bool { return etcd.CheckRestart(c.ctx, credentials, members) == nil })
+	c.controllers[2].kill()
+	require.ErrorContains(t, etcd.CheckRestart(c.ctx, credentials, members), "none would lead")
 }
 
 func TestCopyOfAStopRecordPermitsNoVote(t *testing.T) {

@@ -165,6 +165,13 @@ func TestRolledBackAndLaggingControllersWaitForTheIntactOne(t *testing.T) {
 			c.restartWithOldRecords(c.controllers[1:])
 			c.confirmRecords(awaitingConfirmation)
 			require.Equal(t, []string{"first"}, c.listDiskNames())
+			// Raft cannot overwrite the committed entries of the member that was given up.
+			intact.start()
+			c.waitForLog(intact, "has committed records that the others have given up")
+			intact.kill()
+			require.NoError(t, os.RemoveAll(intact.dataDirectory+"/etcd"))
+			intact.start()
+			c.waitForLog(intact, "joining the etcd cluster as a new member")
 		})
 	}
 }

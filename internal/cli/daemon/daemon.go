@@ -69,6 +69,8 @@ type Role struct {
 	BindFlags func(*pflag.FlagSet)
 	// Prepare starts nothing. Its error is an invalid setting.
 	Prepare func(Dependencies) (RunFunc, error)
+	// CheckRestart, if not nil, follows Prepare. It fails if a restart of the running daemon would interrupt the cluster.
+	CheckRestart func(context.Context) error
 	// WrapRun, if not nil, returns what runs in place of the daemon with all its listeners.
 	WrapRun func(RunFunc) RunFunc
 	// HasTestHooks states that Prepare implements TestFlags. Otherwise any of them executes the test build.
@@ -82,6 +84,10 @@ func (role Role) NewCommand() *cobra.Command {
 	role.BindFlags(flags)
 	configPath := flags.String("config", "", "YAML file whose '"+string(role.Name)+"' section sets these flags (default: $"+settings.FileVariable+")")
 	isDryRun := flags.Bool("dry-run", false, "check and print the settings, and exit")
+	var isRestartCheck bool
+	if role.CheckRestart != nil {
+		flags.BoolVar(&isRestartCheck, "check-restart", false, "exit with 1 if a restart of the running daemon would leave no leader, and otherwise with 0")
+	}
 	pkiDirectory := flags.String("pki-directory", "", "directory of the node's certificate and keys; the certificate names the node (required)")
 	metricsAddress := flags.String("metrics-listen", "", "address of /metrics, /healthz and /readyz, over HTTP with no authentication (default: none)")
 	var testFlags TestFlags
@@ -105,7 +111,7 @@ func (role Role) NewCommand() *cobra.Command {
 			return cli.FormatUsageError(`required flag "pki-directory" not set, on the command line, in the environment or in --config`)
 		}
 		// A reload and a check must end at once. At a boot, the clock may not be set yet.
-		if replace := flags.Lookup("replace"); !*isDryRun && (replace == nil || replace.Value.String() != "true") {
+		if replace := flags.Lookup("replace"); !*isDryRun && !isRestartCheck && (replace == nil || replace.Value.String() != "true") {
 			if waitForValidity(command.Context(), *pkiDirectory, NewLogger(command, level)) != nil {
 				return nil //nolint:nilerr // A signal has ended the daemon.
 			}
@@ -127,6 +133,9 @@ func (role Role) NewCommand() *cobra.Command {
 		run, err := role.Prepare(dependencies)
 		if err != nil {
 			return cli.NewUsageError(err)
+		}
+		if isRestartCheck {
+			return role.CheckRestart(command.Context())
 		}
 		if *isDryRun {
 			return printSettings(command, credentials.Identity())

@@ -21,7 +21,7 @@ var addressFlags = []string{"listen", "advertise", "controllers", "etcd-peer-lis
 // applySettings completes a daemon's flags from the environment and the file at configPath.
 func applySettings(flags *pflag.FlagSet, role pki.Role, configPath string) error {
 	// A copied file or an inherited variable must not open a daemon to faults.
-	settings.RestrictToCommandLine(flags, "fault-listen", "fault-settings", "volatile-writes", "config", "dry-run", "help")
+	settings.RestrictToCommandLine(flags, "fault-listen", "fault-settings", "volatile-writes", "config", "dry-run", "check-restart", "help")
 	if err := settings.ApplyEnvironment(flags, string(role), os.Environ()); err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func checkAddressFlag(flag *pflag.Flag) error {
 func printSettings(command *cobra.Command, identity pki.Identity) error {
 	values, rows := map[string]string{}, [][]string{{"SETTING", "VALUE"}}
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
-		if flag.Name != "help" && flag.Name != "dry-run" && flag.Name != "config" {
+		if flag.Name != "help" && flag.Name != "dry-run" && flag.Name != "check-restart" && flag.Name != "config" {
 			values[flag.Name] = flag.Value.String()
 			rows = append(rows, []string{flag.Name, cmp.Or(cli.EscapeText(flag.Value.String()), "-")})
 		}

@@ -59,9 +59,10 @@ func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (
 		s.stopTokens.byName = map[string]heldToken{}
 		handler.HandleFunc(stopPath, s.serveStop)
 		handler.HandleFunc(statePath, func(writer http.ResponseWriter, request *http.Request) {
+			hasStopToken, hasLeader := s.stopTokens.redeemToken(request), s.confirmLeader(request.Context())
 			serveState(writer, memberState{
 				LogEnd:    slices.MaxFunc([]*logEntry{logEnd, s.getAppliedEntry()}, compareEntries),
-				IsRunning: true, HasStopToken: s.stopTokens.redeemToken(request), HasLeader: s.confirmLeader(request.Context()),
+				IsRunning: true, HasStopToken: hasStopToken, HasLeader: hasLeader, LacksCommittedEntry: hasLeader && s.lacksCommittedEntry(config, request),
 			})
 		})
 		s.peerServer.Handler = handler

@@ -63,12 +63,12 @@ func readStopRecord(config MemberConfig) *stopRecord {
 	return record
 }
 
-// encodeQuery returns the query with which one process presents the token. r may be nil.
-func (r *stopRecord) encodeQuery() string {
+// buildQuery returns the query with which one process presents the token. r may be nil.
+func (r *stopRecord) buildQuery() url.Values {
 	if r == nil {
-		return ""
+		return url.Values{}
 	}
-	return "?" + url.Values{tokenParameter: {r.Token}, processParameter: {rand.Text()}}.Encode()
+	return url.Values{tokenParameter: {r.Token}, processParameter: {rand.Text()}}
 }
 
 // isCurrent reports whether the peers of the record, which are a quorum with this member, all have its token. r may be nil.
@@ -76,26 +76,45 @@ func (r *stopRecord) isCurrent(states map[string]memberState, memberCount int) b
 	return r != nil && len(r.PeerNames) >= memberCount/2 && !slices.ContainsFunc(r.PeerNames, func(name string) bool { return !states[name].HasStopToken })
 }
 
-// listPeersThatLoseQuorum returns the peers that answer, if they have a quorum only with this member, and otherwise nil.
-func (m *Member) listPeersThatLoseQuorum() []string {
-	ctx, cancel := context.WithCancel(context.Background())
+// listRunningPeers stops asking once the peers that answer are a quorum.
+func listRunningPeers(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (names []string) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var names []string
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
-	for name, address := range listPeers(m.config, m.peerAddresses) {
+	for name, address := range listPeers(config, peerAddresses) {
 		requests.Go(func() {
-			if members, _ := fetchMembers(ctx, m.config.Credentials, name, address); len(members) > 0 {
+			if members, _ := fetchMembers(ctx, config.Credentials, name, address); len(members) > 0 {
 				mutex.Lock()
 				defer mutex.Unlock()
-				if names = append(names, name); len(names) > len(m.peerAddresses)/2 {
+				if names = append(names, name); len(names) > len(peerAddresses)/2 {
 					cancel()
 				}
 			}
 		})
 	}
-	// The argument needs --etcd-cluster to list exactly etcd's members.
-	if requests.Wait(); len(names) != len(m.peerAddresses)/2 || !slices.Equal(slices.Sorted(slices.Values(m.ListNames())), slices.Sorted(maps.Keys(m.peerAddresses))) {
+	requests.Wait()
+	return names
+}
+
+// CheckRestart fails if a peer in cluster, a MemberConfig.Cluster, is down and the others are no quorum without this member.
+func CheckRestart(ctx context.Context, credentials *pki.Credentials, cluster []string) error {
+	peerAddresses, err := parseCluster(cluster, credentials.Identity().Name)
+	if err != nil {
+		return err
+	}
+	runningCount := len(listRunningPeers(ctx, MemberConfig{Credentials: credentials}, peerAddresses))
+	if runningCount < len(peerAddresses)-1 && runningCount <= len(peerAddresses)/2 {
+		return fmt.Errorf("only %d of the other %d controllers answer, so none would lead during a restart of this one", runningCount, len(peerAddresses)-1)
+	}
+	return nil
+}
+
+// listPeersThatLoseQuorum returns the peers that answer, if they have a quorum only with this member, and otherwise nil.
+func (m *Member) listPeersThatLoseQuorum() []string {
+	names := listRunningPeers(context.Background(), m.config, m.peerAddresses)
+	// Every quorum without this member has one of them only if --etcd-cluster lists exactly etcd's members.
+	if len(names) != len(m.peerAddresses)/2 || !slices.Equal(m.ListNames(), slices.Sorted(maps.Keys(m.peerAddresses))) {
 		return nil
 	}
 	return names
@@ -113,7 +132,7 @@ func (m *Member) saveStopRecord(peerNames []string, followedPosition *nodepb.Log
 	for _, name := range peerNames {
 		requests.Go(func() error {
 			for {
-				body, err := fetchPeerPath(ctx, m.config.Credentials, name, m.peerAddresses[name], stopPath+record.encodeQuery())
+				body, err := fetchPeerPath(ctx, m.config.Credentials, name, m.peerAddresses[name], stopPath+"?"+record.buildQuery().Encode())
 				if string(body) == record.Token {
 					return nil
 				}

@@ -45,6 +45,8 @@ type memberState struct {
 	IsRunning bool
 	// HasLeader is set only if a quorum has just confirmed that leader.
 	HasLeader bool
+	// LacksCommittedEntry is set with HasLeader, if the cluster's log contradicts the entry that the request names.
+	LacksCommittedEntry bool `json:",omitempty"`
 	// HasStopToken answers a request that presents the token of a stopRecord.
 	HasStopToken bool `json:",omitempty"`
 }
@@ -56,6 +58,7 @@ func serveState(writer http.ResponseWriter, state memberState) {
 // storedLog is what a stopped member has promised to its peers.
 type storedLog struct {
 	End        logEntry
+	Committed  committedEntry
 	Term, Vote uint64
 }
 
@@ -72,10 +75,13 @@ func readStoredLog(config MemberConfig) (storedLog, error) {
 	}
 	defer log.Close()
 	stored := storedLog{End: logEntry{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}}
+	stored.Committed.logEntry = stored.End
 	if _, state, entries, err := log.ReadAll(); err == nil {
-		if stored.Term, stored.Vote = state.GetTerm(), state.GetVote(); len(entries) > 0 {
-			last := entries[len(entries)-1]
-			stored.End = logEntry{Term: last.GetTerm(), Index: last.GetIndex()}
+		stored.Term, stored.Vote = state.GetTerm(), state.GetVote()
+		for _, entry := range entries {
+			if stored.End = (logEntry{Term: entry.GetTerm(), Index: entry.GetIndex()}); entry.GetIndex() <= state.GetCommit() {
+				stored.Committed = newCommittedEntry(entry.GetTerm(), entry.GetIndex(), entry.GetData())
+			}
 		}
 	}
 	return stored, nil
@@ -125,18 +131,23 @@ func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[str
 // resumed is the stop record that has permitted it, if one has.
 func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *logEntry, wait *startWait) (resumed *stopRecord, err error) {
 	record := readStopRecord(config)
-	query := record.encodeQuery()
+	query := record.buildQuery()
+	log, _ := readStoredLog(config)             // etcd reports an unreadable log.
+	committed, _ := json.Marshal(log.Committed) // It has only numbers.
+	query.Set(committedParameter, string(committed))
 	ownName, names := config.Credentials.Identity().Name, slices.Sorted(maps.Keys(peerAddresses))
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, 4*retryDelay) {
-		states, hasLeader := fetchStates(ctx, config, peerAddresses, query)
+		states, hasLeader := fetchStates(ctx, config, peerAddresses, "?"+query.Encode())
 		if record.isCurrent(states, len(names)) {
 			config.Logger.Info("this controller has not run since its orderly stop, so it votes without the absent ones", "confirmed_by", record.PeerNames)
 			return record, nil
 		}
 		states[ownName] = memberState{LogEnd: logEnd}
 		cause := checkVote(ownName, names, states)
-		// AcceptsOldRecords asks once, so that the peers discard any token of this member.
-		if hasLeader || cause == nil || config.AcceptsOldRecords {
+		if slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state memberState) bool { return state.LacksCommittedEntry }) {
+			cause = fmt.Errorf("this controller has committed records that the others have given up, as --accept-old-records does; "+
+				"stop it and move %s away, so that it joins them as a new member", getEtcdDirectory(config))
+		} else if hasLeader || cause == nil || config.AcceptsOldRecords { // The last has asked once, so the peers have discarded any token.
 			return nil, nil
 		}
 		if err := wait.reportCause(cause); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"drainless/internal/cli/daemon"
 	"drainless/internal/controller"
+	"drainless/internal/controller/etcd"
 	"drainless/internal/rpc/pki"
 )
 
@@ -16,5 +17,6 @@ func New(config *controller.Config) daemon.Role {
 		config.Logger, config.FlushLog, config.Telemetry = dependencies.Logger, dependencies.FlushLog, dependencies.Telemetry
 		return func(ctx context.Context) error { return controller.Run(ctx, *config) }, config.Validate()
 	}
-	return daemon.Role{Name: pki.RoleController, BindFlags: config.BindFlags, Prepare: prepare}
+	checkRestart := func(ctx context.Context) error { return etcd.CheckRestart(ctx, config.Credentials, config.EtcdCluster) }
+	return daemon.Role{Name: pki.RoleController, BindFlags: config.BindFlags, Prepare: prepare, CheckRestart: checkRestart}
 }
