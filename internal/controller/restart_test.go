@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/etcd/etcdtest"
 	"drainless/internal/rpc/pki"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -120,6 +122,22 @@ func TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine(t *testing.T) {
 		require.Equal(t, []string{"first"}, c.listDiskNames())
 		require.Equal(t, generation, c.getRecords().Generation)
 	})
+}
+
+func TestExternalEtcdOpensTheRecordsAfterTheLossOfItsOwnLeader(t *testing.T) {
+	c, members := startClusterWithEtcdMembers(t)
+	leader := c.findLeader()
+	var violation error
+	etcdLeader := members[slices.IndexFunc(members, (*etcdtest.Server).IsLeader)]
+	leader.kill()
+	c.updateStores((*simhost.Store).Kill, "store-1")
+	etcdLeader.Restart(func() {
+		c.waitUntil("the records are open, or name the absent witness", func() bool {
+			violation = c.tryListDisks()
+			return violation == nil || strings.Contains(violation.Error(), "store-1 is absent")
+		})
+	})
+	knownissue.ExpectFailure(t, "external-etcd-leader-loss-closes-records", violation)
 }
 
 func TestRestartOfAnExternalEtcdAtAFailoverNeedsEveryWitness(t *testing.T) {
