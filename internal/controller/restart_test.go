@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -103,35 +104,41 @@ func TestCopyOfAStopRecordPermitsNoVote(t *testing.T) {
 	}
 }
 
-func startClusterWithEtcdMembers(t *testing.T) (*cluster, []*etcdtest.Server) {
+func TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine(t *testing.T) {
+	c := startClusterWithExternalEtcd(t, 3)
+	c.waitForWitnesses(storeNames...)
+	generation := c.getRecords().Generation
+	c.findLeader().kill()
+	c.updateStores((*simhost.Store).Kill, "store-1")
+	require.Equal(t, []string{"first"}, c.listDiskNames())
+	require.Equal(t, generation, c.getRecords().Generation)
+}
+
+func TestExternalEtcdOpensTheRecordsAfterTheLossOfItsOwnLeader(t *testing.T) {
 	c := newCluster(t)
 	members := etcdtest.StartCluster(t, c.authority, reserveAddress(t), reserveAddress(t), reserveAddress(t))
 	c.etcd, c.otherEndpoints = members[0], []string{members[1].Address, members[2].Address}
 	c.startNodes(3, 1)
 	c.waitForWitnesses(storeNames...)
 	c.createDisk("first")
-	return c, members
-}
-
-func TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine(t *testing.T) {
-	c, members := startClusterWithEtcdMembers(t)
-	generation, leader := c.getRecords().Generation, c.findLeader()
-	members[slices.IndexFunc(members, func(member *etcdtest.Server) bool { return !member.IsLeader() })].Restart(func() {
-		leader.kill()
-		c.updateStores((*simhost.Store).Kill, "store-1")
-		require.Equal(t, []string{"first"}, c.listDiskNames())
-		require.Equal(t, generation, c.getRecords().Generation)
-	})
-}
-
-func TestExternalEtcdOpensTheRecordsAfterTheLossOfItsOwnLeader(t *testing.T) {
-	c, members := startClusterWithEtcdMembers(t)
 	leader := c.findLeader()
-	var violation error
-	etcdLeader := members[slices.IndexFunc(members, (*etcdtest.Server).IsLeader)]
+	// No controller takes over before the whole machine has failed.
+	followers := slices.DeleteFunc(slices.Clone(c.controllers), func(p *process) bool { return p == leader })
+	for _, p := range followers {
+		p.signal(syscall.SIGSTOP)
+	}
 	leader.kill()
 	c.updateStores((*simhost.Store).Kill, "store-1")
-	etcdLeader.Restart(func() {
+	var leaderIndex int
+	c.waitUntil("etcd has a leader", func() bool {
+		leaderIndex = slices.IndexFunc(members, (*etcdtest.Server).IsLeader)
+		return leaderIndex >= 0
+	})
+	var violation error
+	members[leaderIndex].Restart(func() {
+		for _, p := range followers {
+			p.signal(syscall.SIGCONT)
+		}
 		c.waitUntil("the records are open, or name the absent witness", func() bool {
 			violation = c.tryListDisks()
 			return violation == nil || strings.Contains(violation.Error(), "store-1 is absent")

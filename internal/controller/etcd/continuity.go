@@ -142,18 +142,20 @@ func (m *ContinuityMonitor) ListContinuousTerms(ctx context.Context, claimedTerm
 	if m == nil {
 		return nil
 	}
-	// The caller renews its term only afterwards, so this must stay well below takeoverDelay.
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	// The caller renews its term only afterwards, so this must stay below takeoverDelay.
+	ctx, cancel := context.WithTimeout(ctx, 2*requestTimeout)
 	defer cancel()
 	for isComplete := false; !isComplete && ctx.Err() == nil; _ = clock.Sleep(ctx, time.Millisecond) {
-		var streams []*memberStream
 		m.update(func() {
-			streams = slices.Collect(maps.Values(m.streams))
-			isComplete = !slices.ContainsFunc(streams, func(s *memberStream) bool {
-				_, hasClaim := s.findCommit(claimedTerm)
-				return !hasClaim && len(s.commits) > 0
-			})
+			streams := slices.Collect(maps.Values(m.streams))
 			terms = findContinuousTerms(streams, claimedTerm)
+			isComplete = !slices.ContainsFunc(streams, func(s *memberStream) bool {
+				if len(s.commits) == 0 {
+					return false
+				}
+				lastTerm := s.commits[len(s.commits)-1].term
+				return lastTerm < claimedTerm && !slices.Contains(terms, lastTerm)
+			})
 		})
 	}
 	return terms

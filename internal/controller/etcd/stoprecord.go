@@ -35,7 +35,7 @@ const (
 	// The query parameters of stopPath and statePath.
 	tokenParameter, processParameter = "token", "process"
 	// leaderLossTimeout exceeds the time in which a member notices that etcd has no quorum.
-	leaderLossTimeout = 3 * time.Second
+	leaderLossTimeout = 5 * time.Second
 )
 
 type stopRecord struct {

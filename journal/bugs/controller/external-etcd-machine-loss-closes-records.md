@@ -14,8 +14,8 @@
 | Two witnesses sync each write, and all but one open the records | With two of three store nodes down, no command would work. A fallback to one witness can be rolled back with the records. |
 | The followers acknowledge each position | The same, with two of three controllers down. |
 
-**Still open.** The lost machine also has etcd's own leader. The survivors then see an election and a broken stream, exactly as in the first counterexample.
+**Still open,** as `external-etcd-leader-loss-closes-records`. The lost machine also has etcd's own leader. The survivors then see an election and a broken stream, exactly as in the first counterexample. `TestExternalEtcdOpensTheRecordsAfterTheLossOfItsOwnLeader` is expected to fail.
 
-**Cost.** One more connection per controller and member. A new leader waits up to 0.5 s for a silent member. An `etcd grpc-proxy` in front of each member would hide restarts, and is not supported.
+**Cost.** One more connection per controller and member. A new leader waits up to 1 s for a silent member that it needs. An `etcd grpc-proxy` in front of each member would hide restarts, and is not supported.
 
 **Test.** `TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine`, `TestRestartOfAnExternalEtcdAtAFailoverNeedsEveryWitness`, `TestEtcdIsContinuousOnlyIfNoRestartedMemberCanHaveVoted`.
