@@ -171,7 +171,7 @@ func (c *Core) waitForDescription(v *vm) bool {
 	for k := range v.calls.ScanRequired {
 		if k.Kind == calls.Describe && k.Reply == nil && !c.clock.IsDeadlineReached(k.CreateTime.Add(arrivalDelay)) && !c.isClaimOverdue(v, c.hosts[k.Link.HostName]) {
 			v.wait = lifecycle.NewWait(lifecycle.WaitForHost, k.Link.HostName+" reports a copy of the VM, and has yet to show its grant")
-			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
+			c.schedulePoll(v, blockedStartInterval)
 			return true
 		}
 	}

@@ -69,7 +69,7 @@ func (c *Core) advanceStart(v *vm) {
 	}
 	if err := v.grants.EnsureImportsComplete(); err != nil {
 		if v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, status.Convert(err).Message()); v.grants.HasImageTransfer() {
-			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
+			c.schedulePoll(v, blockedStartInterval)
 		} else {
 			// A pending start would refuse the import that completes the disk.
 			v.edit().Reason, v.wait = v.wait.Message, lifecycle.Wait{}
@@ -125,7 +125,7 @@ func (c *Core) chooseStartTarget(v *vm, permit grants.Permit) bool {
 	if err != nil && !c.isWarm {
 		// A host that can take the VM may not have reported yet.
 		v.wait = lifecycle.NewWait(lifecycle.WaitForPlacement, err.Error())
-		c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
+		c.schedulePoll(v, blockedStartInterval)
 		return false
 	} else if err != nil {
 		c.failStart(v, err.Error())
@@ -155,7 +155,7 @@ func (c *Core) clearRequiredHosts(v *vm, target *host) bool {
 		v.wait = lifecycle.NewWait(lifecycle.WaitForHost, fmt.Sprintf("%s might run the VM and has given no binding answer", name))
 		if !h.IsConnected() {
 			// h is not bound to the VM, so its return or confirm-down does not queue it.
-			c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
+			c.schedulePoll(v, blockedStartInterval)
 		}
 	}
 	return isCleared

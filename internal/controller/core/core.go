@@ -10,6 +10,7 @@
 // Invariants:
 //   - A command follows the write of every record that justifies it.
 //   - Each write is one atomic group, and every prefix of the writes is a valid state.
+//   - No group grows with the fleet: a loop over objects flushes after each.
 //   - A VM's owner changes only as package ownership decides, or when it reports its copy's end.
 //   - The progress of an open attempt, which its hosts will report again, may change without a write.
 package core
@@ -32,6 +33,7 @@ import (
 	"drainless/internal/controller/core/controllers"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/networks"
+	"drainless/internal/controller/core/snapshots"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/core/workqueue"
@@ -98,6 +100,10 @@ type Config struct {
 	MaxCellHostCount  int
 	// ArchiveSize is the number of attempts in an archive. Zero selects the default.
 	ArchiveSize int
+	// TombstoneCount is the number of the latest deletions of VMs and disks that are remembered. Zero selects the default.
+	TombstoneCount int
+	// SnapshotLimits is snapshots.DefaultLimits if it is zero.
+	SnapshotLimits snapshots.Limits
 	// MaxMigrations bounds the open attempts of all drains and waves together. Zero is no limit.
 	MaxMigrations int
 	// AttemptTimeout frees an attempt's slot, and cancels it if it has not reached its pause. Zero is no timeout.
@@ -138,6 +144,7 @@ type Core struct {
 	tombstones  *writes.BoundedSet[*record.Tombstone]
 
 	vmQueue workqueue.Queue[*vm]
+	vmPolls *timers.PollQueue
 
 	dispatcher *calls.Dispatcher
 	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
@@ -165,6 +172,9 @@ func (c *Core) Settle() {
 		}
 	}
 }
+
+// EndWriteGroup separates two inputs without a Settle between them, so that no group grows with their number.
+func (c *Core) EndWriteGroup() { c.writes.Flush() }
 
 // StartWarmup expects nodes to report soon: at the start of a term, and when a
 // gateway has failed, whose nodes then move to the others.

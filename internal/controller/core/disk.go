@@ -91,7 +91,7 @@ func (c *Core) addNewDisk(value *record.Disk) *disk {
 func (c *Core) removeDisk(d *disk, permit grants.Permit) {
 	delete(c.disks, d.Id)
 	c.disksByName.Delete(d.Name)
-	c.addTombstone(d.Id)
+	c.addTombstone(d.Id, d.ListAbsentStores()...)
 	d.ledger.DeleteDisk(permit)
 	c.Snapshots.RemoveDisk(d.Id)
 	c.config.Sink.Notify(Topic{DiskID: d.Id})

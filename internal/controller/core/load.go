@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,8 +20,7 @@ import (
 	"drainless/internal/platform/parallel"
 )
 
-// maxTombstoneCount is the number of the latest deletions that are remembered.
-const maxTombstoneCount = 100_000
+const defaultTombstoneCount = 100_000
 
 // ErrInconsistent reports records that no controller can have written.
 var ErrInconsistent = errors.New("the records in etcd contradict each other")
@@ -39,9 +39,11 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		vms:          make(map[uint64]*vm, len(vmRecords)),
 		unknownVMs:   map[uint64]*vm{},
 	}
+	c.clock.AfterCallback, c.vmPolls = c.writes.Flush, timers.NewPollQueue(c.clock)
 	c.dispatcher = calls.NewDispatcher(c.writes, c.clock, func() uint64 { return c.config.Term }, config.Random.Uint64()>>1)
 	c.requests = apicall.LoadRequests(c.writes, c.clock, record.Select[*record.Request](records))
-	c.tombstones = writes.LoadBoundedSet(c.writes, record.Select[*record.Tombstone](records), maxTombstoneCount)
+	c.tombstones = writes.LoadBoundedSet(c.writes, record.Select[*record.Tombstone](records), cmp.Or(config.TombstoneCount, defaultTombstoneCount))
+	c.tombstones.IsNeeded = c.hasAbsentStore
 	c.Features = features.Load(features.Config{
 		Environment: featuresEnvironment{c}, Writes: c.writes, Clock: c.clock, Logger: config.Logger,
 		Features: config.Features, ControllerDeadAfter: max(config.StoreDeadAfter, warmupTimeout),
@@ -55,6 +57,7 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 	if err := c.loadDisksAndVMs(diskRecords, vmRecords); err != nil {
 		return nil, err
 	}
+	c.Snapshots.RecountSegments()
 	if err := c.loadAttempts(records); err != nil {
 		return nil, err
 	}
@@ -139,8 +142,16 @@ func (c *Core) Start(now time.Time) {
 	c.StartWarmup()
 }
 
-func (c *Core) addTombstone(id uint64) {
-	c.tombstones.Add(&record.Tombstone{Id: id, CreateUnixNs: c.clock.Now().UnixNano()})
+func (c *Core) addTombstone(id uint64, absentStores ...string) {
+	c.tombstones.Add(&record.Tombstone{Id: id, CreateUnixNs: c.clock.Now().UnixNano(), AbsentStores: absentStores})
+}
+
+// hasAbsentStore reports whether a node may yet return with a replica of the deleted disk.
+func (c *Core) hasAbsentStore(tombstone *record.Tombstone) bool {
+	return slices.ContainsFunc(tombstone.AbsentStores, func(name string) bool {
+		s, _ := c.storage.GetStores().Get(name)
+		return s != nil && !s.IsConnected() && !s.IsRemoved
+	})
 }
 
 func (c *Core) hasTombstone(id uint64) bool { return c.tombstones.Get(id) != nil }

@@ -42,7 +42,7 @@ func (c *Core) advanceMove(v *vm) {
 		c.vmQueue.Push(v)
 	default:
 		v.wait.Message = fmt.Sprintf("waiting for a destination: %v", err)
-		c.scheduleReconcile(v, c.clock.Now().Add(placementRetryInterval))
+		c.schedulePoll(v, placementRetryInterval)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"drainless/internal/controller/access"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
+	"drainless/internal/controller/core/snapshots"
 )
 
 // The generator draws overlapping calls from the whole operator API, with a backup at any step, restores, and nodes that
@@ -81,6 +82,11 @@ func TestRandomCallsAndRestores(t *testing.T) {
 
 func newGenerator(t *testing.T, seed uint64) *generator {
 	g := &generator{Cluster: coretest.NewCluster(t, seed, 4, 4+2*int(seed%2)), random: rand.New(rand.NewPCG(seed, 1))}
+	if seed%3 == 0 {
+		g.Config.SnapshotLimits = snapshots.Limits{SnapshotCount: 4, SegmentCount: 8, TombstoneCount: 4}
+		g.RestartController(0)
+		g.Sleep(time.Second)
+	}
 	g.startOracle()
 	for range 3 {
 		coretest.MustCall(g.Cluster, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: g.drawSpec(), Wait: true})

@@ -40,7 +40,7 @@ func (c *Core) updateStaleness(v *vm) {
 func (c *Core) waitForGrants(v *vm, err error) bool {
 	if err != nil {
 		v.wait = lifecycle.Wait{Reason: lifecycle.WaitForGrants, Message: status.Convert(err).Message()}
-		c.scheduleReconcile(v, c.clock.Now().Add(c.scheduler.GetHolderRetryInterval(&v.schedule, blockedStartInterval)))
+		c.schedulePoll(v, c.scheduler.GetHolderRetryInterval(&v.schedule, blockedStartInterval))
 	}
 	return err != nil
 }

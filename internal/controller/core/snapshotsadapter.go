@@ -14,7 +14,7 @@ import (
 func loadSnapshots(c *Core, records []record.Record) *snapshots.Manager {
 	return snapshots.Load(snapshots.Config{
 		Environment: snapshotsEnvironment{storageEnvironment{c}}, Grants: c, Storage: c.storage, Writes: c.writes, Clock: c.clock,
-		Dispatcher: c.dispatcher, Requests: c.requests, Random: c.config.Random, Signer: c.config.Signer,
+		Dispatcher: c.dispatcher, Requests: c.requests, Random: c.config.Random, Signer: c.config.Signer, Limits: c.config.SnapshotLimits,
 	}, records)
 }
 

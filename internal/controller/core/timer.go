@@ -12,6 +12,11 @@ func (c *Core) scheduleReconcile(v *vm, deadline time.Time) {
 	c.clock.SetAlarm(&v.alarm, deadline, func() { c.vmQueue.Push(v) })
 }
 
+// schedulePoll queues the VM after interval, or later if many VMs poll.
+func (c *Core) schedulePoll(v *vm, interval time.Duration) {
+	c.vmPolls.Schedule(&v.poll, interval, func() { c.vmQueue.Push(v) })
+}
+
 // getBackoff returns a jittered delay that doubles with failureCount up to limit.
 func (c *Core) getBackoff(failureCount uint32, limit time.Duration) time.Duration {
 	delay := min(50*time.Millisecond<<min(failureCount, 10), limit)

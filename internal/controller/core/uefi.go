@@ -114,7 +114,7 @@ func (c *Core) waitForVariablesDisk(v *vm) bool {
 	default:
 		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, "waiting for the store nodes to describe the disk of its UEFI variables")
 	}
-	c.scheduleReconcile(v, c.clock.Now().Add(blockedStartInterval))
+	c.schedulePoll(v, blockedStartInterval)
 	return true
 }
 

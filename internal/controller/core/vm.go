@@ -57,8 +57,9 @@ type vm struct {
 	surveyedSessions map[*host]Session
 	// claimSurvey is nil until a claim is contested.
 	claimSurvey *claimSurvey
-	// alarm queues it, and retryTime is the end of its backoff.
+	// alarm and poll queue it, and retryTime is the end of its backoff.
 	alarm     timers.Alarm
+	poll      timers.Poll
 	retryTime time.Time
 	// wait says why a start or a move cannot begin now.
 	wait lifecycle.Wait

@@ -36,19 +36,15 @@ var errRestoreEnded = errors.New("the restore has ended")
 
 // ExportRecords returns one page of the records. Its error is a gRPC status.
 func ExportRecords(ctx context.Context, client *clientv3.Client, request *apiv1.ExportRecordsRequest) (*apiv1.RecordPage, error) {
-	response, err := client.Get(ctx, keyPrefix+request.NextKey,
-		clientv3.WithRange(clientv3.GetPrefixRangeEnd(keyPrefix)), clientv3.WithRev(request.Revision), clientv3.WithLimit(exportPageSize))
+	response, err := readPage(ctx, client, request.NextKey, request.Revision, exportPageSize)
 	if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) {
 		return nil, status.Errorf(codes.Aborted, "etcd does not have revision %d; repeat the backup", request.Revision)
 	} else if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "read etcd: %v", err)
 	}
-	page := &apiv1.RecordPage{RecordFormatVersion: record.OldestFormatVersion, Revision: request.Revision}
-	if page.Revision <= 0 {
-		page.Revision = response.Header.Revision
-	}
+	page := &apiv1.RecordPage{RecordFormatVersion: record.OldestFormatVersion, Revision: response.revision, NextKey: response.nextCursor}
 	pageBytes := 0
-	for _, entry := range response.Kvs {
+	for _, entry := range response.entries {
 		key := strings.TrimPrefix(string(entry.Key), keyPrefix)
 		if pageBytes >= maxExportPageBytes {
 			page.NextKey = key
@@ -60,9 +56,6 @@ func ExportRecords(ctx context.Context, client *clientv3.Client, request *apiv1.
 			page.Records = append(page.Records, &apiv1.ExportedRecord{Key: key, Value: entry.Value})
 		} else {
 			page.Leadership = entry.Value
-		}
-		if response.More {
-			page.NextKey = key + "\x00"
 		}
 	}
 	return page, nil

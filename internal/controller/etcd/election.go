@@ -302,8 +302,8 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 			return nil, err
 		}
 	}
-	for firstKey, isLastPage := keyPrefix, false; ; isLastPage = !response.More {
-		for _, entry := range response.Kvs {
+	for page, isLastPage := (keyPage{entries: response.Kvs}), false; ; isLastPage = page.nextCursor == "" {
+		for _, entry := range page.entries {
 			if err := state.apply(string(entry.Key), entry.Value, entry.ModRevision); err != nil {
 				return nil, err
 			}
@@ -315,14 +315,10 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 			return state, nil
 		}
 		pageCtx, cancel := context.WithTimeout(ctx, loadTimeout)
-		response, err = e.client.Get(pageCtx, firstKey,
-			clientv3.WithRange(clientv3.GetPrefixRangeEnd(keyPrefix)), clientv3.WithRev(state.revision), clientv3.WithLimit(loadPageSize))
+		page, err = readPage(pageCtx, e.client, page.nextCursor, state.revision, loadPageSize)
 		cancel()
 		if err != nil {
 			return nil, err
-		}
-		if response.More {
-			firstKey = string(response.Kvs[len(response.Kvs)-1].Key) + "\x00"
 		}
 	}
 }

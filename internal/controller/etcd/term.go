@@ -114,7 +114,7 @@ func repeatRequest[Response any](ctx context.Context, send func(context.Context)
 		}
 		cancelRequest()
 		switch {
-		case err == nil || errors.Is(err, rpctypes.ErrNoSpace) || errors.Is(err, rpctypes.ErrRequestTooLarge) || errors.Is(err, rpctypes.ErrCompacted):
+		case err == nil || errors.Is(err, rpctypes.ErrNoSpace) || errors.Is(err, rpctypes.ErrRequestTooLarge) || errors.Is(err, rpctypes.ErrTooManyOps) || errors.Is(err, rpctypes.ErrCompacted):
 			return response, err
 		case ctx.Err() != nil:
 			return response, fmt.Errorf("no answer within %s: %w", commitTimeout, err)

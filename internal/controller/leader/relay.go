@@ -181,6 +181,7 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 		case storeMessage.GetHeartbeat() != nil && sender.Role == pki.RoleStore:
 			l.core.HandleStoreHeartbeat(sender.Name, storeMessage.GetHeartbeat())
 		}
+		l.core.EndWriteGroup()
 	}
 }
 
@@ -193,4 +194,5 @@ func (l *Leader) endSession(ended *node) {
 	} else {
 		l.core.DisconnectStore(ended.Name)
 	}
+	l.core.EndWriteGroup()
 }

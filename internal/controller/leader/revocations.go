@@ -51,6 +51,7 @@ func (l *Leader) syncRevocations() {
 	entries := s.list.GetTail(s.recordedCount).Entries
 	for _, entry := range entries[:min(len(entries), maxSyncedEntryCount)] {
 		l.revocations.AddEntry(entry)
+		l.core.EndWriteGroup()
 		s.recordedCount++
 	}
 	if changed := l.revocations.TakeChangedEntries(); len(changed) > 0 {

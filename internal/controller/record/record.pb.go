@@ -562,9 +562,11 @@ func (x *ConsoleInput) GetAcceptedBytes() uint32 {
 // Tombstone is the proof that a disk or a VM was deleted. Nothing is destroyed
 // merely because its record is absent.
 type Tombstone struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	CreateUnixNs  int64                  `protobuf:"varint,2,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	CreateUnixNs int64                  `protobuf:"varint,2,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	// absent_stores are the members of a disk that were disconnected at its deletion.
+	AbsentStores  []string `protobuf:"bytes,3,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +613,13 @@ func (x *Tombstone) GetCreateUnixNs() int64 {
 		return x.CreateUnixNs
 	}
 	return 0
+}
+
+func (x *Tombstone) GetAbsentStores() []string {
+	if x != nil {
+		return x.AbsentStores
+	}
+	return nil
 }
 
 type Controller struct {
@@ -817,10 +826,11 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\fConsoleInput\x12,\n" +
 	"\x12start_grant_number\x18\x01 \x01(\rR\x10startGrantNumber\x12*\n" +
 	"\x0eaccepted_bytes\x18\x02 \x01(\rH\x00R\racceptedBytes\x88\x01\x01B\x11\n" +
-	"\x0f_accepted_bytes\"A\n" +
+	"\x0f_accepted_bytes\"f\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
-	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"\x88\x02\n" +
+	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12#\n" +
+	"\rabsent_stores\x18\x03 \x03(\tR\fabsentStores\"\x88\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -205,9 +205,11 @@ func (x *SnapshotDisk) GetGeneration() uint64 {
 
 // CutTombstone is the proof that a cut was deleted or abandoned.
 type CutTombstone struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	CreateUnixNs  int64                  `protobuf:"varint,2,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	CreateUnixNs int64                  `protobuf:"varint,2,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
+	// disk_ids are those whose replicas may have the cut. Release 0.4.0 leaves it empty.
+	DiskIds       []uint64 `protobuf:"fixed64,3,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *CutTombstone) GetCreateUnixNs() int64 {
 		return x.CreateUnixNs
 	}
 	return 0
+}
+
+func (x *CutTombstone) GetDiskIds() []uint64 {
+	if x != nil {
+		return x.DiskIds
+	}
+	return nil
 }
 
 // DiskClone exists until its disk is complete or deleted.
@@ -367,10 +376,11 @@ const file_internal_controller_record_snapshot_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"D\n" +
+	"generation\"_\n" +
 	"\fCutTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
-	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\"\xc9\x01\n" +
+	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12\x19\n" +
+	"\bdisk_ids\x18\x03 \x03(\x06R\adiskIds\"\xc9\x01\n" +
 	"\tDiskClone\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/rpc/nodepb"
@@ -18,6 +19,13 @@ const (
 	measurementDelayPerChunk = time.Millisecond
 	// maxMeasuredChunkCount ends the measurements of one heartbeat, after about 10 ms.
 	maxMeasuredChunkCount = 1 << 15
+
+	// A report in which only sizes have changed costs sizeReportOverhead plus one for each snapshot. A node spends at most
+	// sizeReportRate per second on them, which is about 2 KB, and a replica waits sizeDelayPerSnapshot for each snapshot.
+	sizeReportOverhead   = 8
+	sizeReportRate       = 128
+	sizeReportBurst      = 4096
+	sizeDelayPerSnapshot = time.Second
 )
 
 // snapshotReporter tells the controller which cuts the replicas list, so that it repeats a deletion that one has missed.
@@ -27,12 +35,18 @@ type snapshotReporter struct {
 	byKey    map[engine.SegmentKey]*reportedReplica
 	// nextPassTime is when the replicas are next visited.
 	nextPassTime time.Duration
+	// resizedReplicas wait for sizeLimiter, in FIFO order.
+	resizedReplicas []*reportedReplica
+	sizeLimiter     *rate.Limiter
 }
 
 type reportedReplica struct {
-	segment *segment
-	report  *nodepb.SnapshotReport
-	space   engine.RetainedSpace
+	segment            *segment
+	report, sentReport *nodepb.SnapshotReport
+	// isResized is set while it is in resizedReplicas, which it may next join at nextSizeTime.
+	isResized    bool
+	nextSizeTime time.Duration
+	space        engine.RetainedSpace
 	// cuts, watermark and liveBytes are those at the measurement of space.
 	cuts                []vdisk.Cut
 	watermark           vdisk.Version
@@ -59,7 +73,7 @@ func (r *snapshotReporter) watchReplica(s *segment) {
 	defer s.mutex.Unlock()
 	if r.byKey[s.key] == nil && len(s.cuts.all) > 0 {
 		if r.byKey == nil {
-			r.byKey = map[engine.SegmentKey]*reportedReplica{}
+			r.byKey, r.sizeLimiter = map[engine.SegmentKey]*reportedReplica{}, rate.NewLimiter(sizeReportRate, sizeReportBurst)
 		}
 		r.byKey[s.key] = &reportedReplica{segment: s}
 		r.replicas = append(r.replicas, r.byKey[s.key])
@@ -69,7 +83,7 @@ func (r *snapshotReporter) watchReplica(s *segment) {
 	}
 }
 
-// takeReports returns the reports that have changed. A change of a replica's cuts causes one of segmentReports.
+// takeReports returns each report whose list has changed, and some whose sizes have. A change of a replica's cuts causes one of segmentReports.
 func (r *snapshotReporter) takeReports(n *Node, segmentReports []*nodepb.SegmentReport) (reports []*nodepb.SnapshotReport) {
 	for _, report := range segmentReports {
 		if s := n.findSegment(engine.SegmentKey{Disk: vdisk.ID(report.DiskId), Index: report.Index}); s != nil {
@@ -82,10 +96,13 @@ func (r *snapshotReporter) takeReports(n *Node, segmentReports []*nodepb.Segment
 	}
 	r.nextPassTime = now + measurementInterval
 	r.replicas = slices.DeleteFunc(r.replicas, func(replica *reportedReplica) bool {
-		if !replica.updateReport(now, &chunkCount) {
+		if replica.updateReport(now, &chunkCount); !replica.hasListChanged() {
+			if !replica.isResized && now >= replica.nextSizeTime && !proto.Equal(replica.report, replica.sentReport) {
+				replica.isResized, r.resizedReplicas = true, append(r.resizedReplicas, replica)
+			}
 			return false
 		}
-		reports = append(reports, replica.report)
+		reports, replica.sentReport = append(reports, replica.report), replica.report
 		if len(replica.report.Snapshots) > 0 {
 			return false
 		}
@@ -97,14 +114,36 @@ func (r *snapshotReporter) takeReports(n *Node, segmentReports []*nodepb.Segment
 		snapshotBytes += replica.space.TotalBytes
 	}
 	n.snapshotBytes.Store(snapshotBytes)
+	return append(reports, r.takeSizeReports(now)...)
+}
+
+func (r *snapshotReporter) takeSizeReports(now time.Duration) (reports []*nodepb.SnapshotReport) {
+	for ; len(r.resizedReplicas) > 0; r.resizedReplicas = r.resizedReplicas[1:] {
+		replica := r.resizedReplicas[0]
+		if snapshotCount := len(replica.report.Snapshots); !proto.Equal(replica.report, replica.sentReport) {
+			if !r.sizeLimiter.AllowN(time.Unix(0, int64(now)), sizeReportOverhead+snapshotCount) {
+				break
+			}
+			reports, replica.sentReport = append(reports, replica.report), replica.report
+			replica.nextSizeTime = now + time.Duration(snapshotCount)*sizeDelayPerSnapshot
+		}
+		replica.isResized = false
+	}
 	return reports
 }
 
-// GetSnapshotBytes returns what the deletion of all snapshots would free, as last reported to a controller.
+// hasListChanged reports whether report has news on which the controller acts.
+func (r *reportedReplica) hasListChanged() bool {
+	return r.sentReport == nil || len(r.report.Manifests) > 0 || !slices.EqualFunc(r.report.Snapshots, r.sentReport.Snapshots, func(a, b *nodepb.SnapshotSpace) bool {
+		return a.Id == b.Id && a.HasManifest == b.HasManifest
+	})
+}
+
+// GetSnapshotBytes returns what the deletion of all snapshots would free, as last measured for a controller.
 func (n *Node) GetSnapshotBytes() uint64 { return n.snapshotBytes.Load() }
 
-// updateReport returns whether the report has changed. It adds the work of a measurement to chunkCount.
-func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) bool {
+// updateReport adds the work of a measurement to chunkCount.
+func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) {
 	s := r.segment
 	s.mutex.Lock()
 	cuts, watermark := s.cuts.all, s.watermark
@@ -120,7 +159,6 @@ func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) bool 
 		r.nextMeasurementTime = now + measurementInterval + time.Duration(r.space.ChunkCount)*measurementDelayPerChunk
 		*chunkCount += r.space.ChunkCount
 	}
-	previous := r.report
 	r.report = &nodepb.SnapshotReport{DiskId: uint64(s.key.Disk), Index: s.key.Index, RetainedBytes: r.space.TotalBytes, CurrentBytes: r.liveBytes - min(r.liveBytes, r.space.TotalBytes)}
 	for _, cut := range cuts {
 		id := uint64(cut.Snapshot)
@@ -131,7 +169,6 @@ func (r *reportedReplica) updateReport(now time.Duration, chunkCount *int) bool 
 		}
 	}
 	r.requestedCutIDs = nil
-	return len(r.report.Manifests) > 0 || !proto.Equal(previous, r.report)
 }
 
 func (n *Node) applySnapshotDeletion(deletion *nodepb.DeleteSnapshots) error {

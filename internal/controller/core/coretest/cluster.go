@@ -215,15 +215,13 @@ func (t *Term) Apply(input func(*core.Core)) {
 
 // Write commits each group on its own, so that a crash can leave any prefix.
 func (t *Term) Write(changes []record.Change) {
-	groupBytes := 0
 	for _, change := range changes {
 		t.WrittenValues[change.Key] = change.Value
 		if change.Value == nil {
 			delete(t.residentRecords, change.Key)
 		}
-		groupBytes += len(change.Key) + len(change.Value)
 	}
-	require.LessOrEqual(t.T, groupBytes, 1<<20, "a group must fit one request to etcd")
+	t.checkGroupSize(changes)
 	t.pending = append(t.pending, func() {
 		t.WriteCount += len(changes)
 		for _, change := range changes {

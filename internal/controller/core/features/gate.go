@@ -25,6 +25,13 @@ import (
 // maxListedNodeCount bounds each list of nodes in the cluster's status.
 const maxListedNodeCount = 10
 
+// The status reuses its lists of blocking nodes for scanLifetimeStep per scanLifetimeNodeCount nodes, so
+// that polls take the same small share of the leader's time in any fleet. A small cluster has no delay.
+const (
+	scanLifetimeStep      = 100 * time.Millisecond
+	scanLifetimeNodeCount = 1000
+)
+
 // Environment is what a Gate needs of the rest of the core.
 type Environment interface {
 	// GetHost returns nil for an unknown name. ListHostNames omits the removed hosts.
@@ -56,16 +63,24 @@ type Gate struct {
 	// blockers has, by the name of a feature that is off, one node that lacked it.
 	// The fleet is scanned again only once that node no longer does.
 	blockers map[string]pki.Identity
+	// scans has the results that DescribeStatus may reuse, by feature name.
+	scans map[string]blockerScan
 	// refusals has the cause for each node whose latest Hello was refused in this term.
 	refusals map[string]string
 	// processRefusals has the nodes of which a second process has been refused lately.
 	processRefusals map[pki.Identity]processRefusal
 }
 
+type blockerScan struct {
+	names      []string
+	count      uint32
+	expiryTime time.Time
+}
+
 // Load returns a gate in which the features of records are enabled. It does not call config.Environment.
 func Load(config Config, records []*record.Feature) *Gate {
 	g := &Gate{
-		config: config, enabled: map[string]bool{}, blockers: map[string]pki.Identity{},
+		config: config, enabled: map[string]bool{}, blockers: map[string]pki.Identity{}, scans: map[string]blockerScan{},
 		refusals: map[string]string{}, processRefusals: map[pki.Identity]processRefusal{},
 	}
 	for _, value := range records {
@@ -159,12 +174,24 @@ func (g *Gate) DescribeStatus(result *apiv1.ClusterStatus) {
 		if described.IsEnabled {
 			continue
 		}
-		for blocker := range g.scanBlockers(f) {
-			if described.BlockingNodeCount++; described.BlockingNodeCount <= maxListedNodeCount {
-				described.BlockingNodes = append(described.BlockingNodes, blocker.Name)
-			}
-		}
+		scan := g.getBlockerScan(f)
+		described.BlockingNodes, described.BlockingNodeCount = scan.names, scan.count
 	}
 	causes := slices.Sorted(maps.Values(g.refusals))
 	result.RefusedNodeCount, result.Refusals = uint32(len(causes)), causes[:min(len(causes), maxListedNodeCount)]
+}
+
+func (g *Gate) getBlockerScan(f feature.Feature) (scan blockerScan) {
+	if previous := g.scans[f.Name]; !g.config.Clock.IsDeadlineReached(previous.expiryTime) {
+		return previous
+	}
+	for blocker := range g.scanBlockers(f) {
+		if scan.count++; scan.count <= maxListedNodeCount {
+			scan.names = append(scan.names, blocker.Name)
+		}
+	}
+	nodeCount := len(g.config.ListHostNames()) + g.config.GetStorage().GetStores().Len()
+	scan.expiryTime = g.config.Clock.Now().Add(time.Duration(nodeCount/scanLifetimeNodeCount) * scanLifetimeStep)
+	g.scans[f.Name] = scan
+	return scan
 }

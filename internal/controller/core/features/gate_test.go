@@ -3,6 +3,7 @@
 package features_test
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
@@ -60,4 +62,29 @@ func TestOnlyLiveNodesBlockAFeature(t *testing.T) {
 			require.Equal(t, test.isEnabledLater && len(test.roles) == len(everyRole), leader.Features.AdmitNode(host, supported[1:]) != nil)
 		})
 	}
+}
+
+func TestStatusOfALargeFleetReusesItsScan(t *testing.T) {
+	const hostCount = 2000
+	var records []record.Record
+	for index := range hostCount {
+		records = append(records, &record.Host{Name: fmt.Sprintf("host-%04d", index)})
+	}
+	now := time.Unix(1, 0)
+	leader, err := core.New(core.Config{
+		Sink: coretest.DiscardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+		Features: []feature.Feature{feature.DiskSettings},
+	}, records, now)
+	require.NoError(t, err)
+	countBlockers := func() int {
+		status := &apiv1.ClusterStatus{}
+		leader.Features.DescribeStatus(status)
+		return int(status.Features[0].BlockingNodeCount)
+	}
+	require.Equal(t, hostCount, countBlockers())
+	records[0].(*record.Host).Features = []string{feature.DiskSettings.Name}
+	leader.SetTime(now.Add(199 * time.Millisecond))
+	require.Equal(t, hostCount, countBlockers(), "a poll has scanned the fleet again")
+	leader.SetTime(now.Add(200 * time.Millisecond))
+	require.Equal(t, hostCount-1, countBlockers())
 }

@@ -27,7 +27,9 @@ type Ledger struct {
 	// hasAllGrantsInTerm stands for HasAllGrants while the records have no witnesses.
 	hasAllGrantsInTerm bool
 	surveyState
-	alarm timers.Alarm
+	poll timers.Poll
+	// isPostponed is set while the ledger is in Manager.postponedLedgers.
+	isPostponed bool
 }
 
 // NewLedger returns the ledger of a disk that has a record. It is safe for concurrent use. QueueEarlySurvey must follow.

@@ -66,10 +66,14 @@ type Config struct {
 type Manager struct {
 	config Config
 	queue  workqueue.Queue[*Ledger]
+	polls  *timers.PollQueue
 	// startTime is when the nodes could first report.
 	startTime time.Time
 	// surveyedSegmentCount covers the open surveys.
 	surveyedSegmentCount int
+	// postponedSurveys wait for maxRequestedSegmentCount, and postponedLedgers for maxEarlySegmentCount.
+	postponedSurveys []func()
+	postponedLedgers []*Ledger
 	// unreportedHost is the result of FindUnreportedHost, and staleSets wait until it is empty.
 	unreportedHost string
 	staleSets      []*Set
@@ -77,11 +81,26 @@ type Manager struct {
 
 // New returns the manager of one term. The hosts' records must be loaded.
 func New(config Config) *Manager {
-	return &Manager{config: config, unreportedHost: config.FindUnreportedHost("")}
+	return &Manager{config: config, polls: timers.NewPollQueue(config.Clock), unreportedHost: config.FindUnreportedHost("")}
 }
 
 // Start begins the timeouts of the imports and exports that an earlier leader has granted.
 func (m *Manager) Start() { m.startTime = m.config.Clock.Now() }
 
 // ReconcileNext reconciles one queued ledger, and reports whether there was one.
-func (m *Manager) ReconcileNext() bool { return m.queue.RunNext((*Ledger).reconcile) }
+func (m *Manager) ReconcileNext() bool {
+	switch {
+	case len(m.postponedSurveys) > 0 && m.surveyedSegmentCount < maxRequestedSegmentCount:
+		send := m.postponedSurveys[0]
+		m.postponedSurveys[0], m.postponedSurveys = nil, m.postponedSurveys[1:]
+		send()
+	case m.queue.RunNext((*Ledger).reconcile):
+	case len(m.postponedLedgers) > 0 && m.surveyedSegmentCount < maxEarlySegmentCount:
+		l := m.postponedLedgers[0]
+		m.postponedLedgers[0], m.postponedLedgers, l.isPostponed = nil, m.postponedLedgers[1:], false
+		l.reconcile()
+	default:
+		return false
+	}
+	return true
+}

@@ -17,6 +17,8 @@ const (
 	// maxSurveyedSegmentCount is where waves stop starting surveys. The leader verifies a signature for
 	// each replica, and with a longer backlog the surveys would time out and be repeated without end.
 	maxSurveyedSegmentCount = 2048
+	// Early surveys stop below that limit, so that they delay no wave. Those that commands need stop above it.
+	maxEarlySegmentCount, maxRequestedSegmentCount = maxSurveyedSegmentCount / 2, 2 * maxSurveyedSegmentCount
 )
 
 // surveyState is empty for a reconciled disk.
@@ -75,7 +77,21 @@ func (l *Ledger) startSurvey(excludedScope Scope) {
 	}
 	started := &holderSurvey{excludedScope: excludedScope}
 	l.openSurvey = started
-	isAsynchronous, segmentCount := false, len(l.disk.Segments)
+	if l.manager.surveyedSegmentCount < maxRequestedSegmentCount {
+		l.sendSurvey(started, false)
+		return
+	}
+	// The delay is like one in the network: excludedScope still precedes every answer.
+	l.manager.postponedSurveys = append(l.manager.postponedSurveys, func() {
+		if l.openSurvey == started && !l.isRemoved {
+			l.sendSurvey(started, true)
+		}
+	})
+}
+
+// sendSurvey queues the ledger and its VM at the survey's end, unless that precedes its return and isAsynchronous is false.
+func (l *Ledger) sendSurvey(started *holderSurvey, isAsynchronous bool) {
+	segmentCount := len(l.disk.Segments)
 	l.manager.surveyedSegmentCount += segmentCount
 	l.config.Storage.StartGrantSurvey(l.disk, func(survey *segments.Survey, err error) {
 		l.manager.surveyedSegmentCount -= segmentCount
@@ -135,15 +151,22 @@ func (l *Ledger) reconcile() {
 	if l.isRemoved {
 		return
 	}
+	hasNewSurvey := l.lastSurvey != nil && l.lastSurvey.endTime.Equal(l.config.Clock.Now())
+	if m := l.manager; l.needsEarlySurvey() && !hasNewSurvey && m.surveyedSegmentCount >= maxEarlySegmentCount {
+		if !l.isPostponed {
+			l.isPostponed, m.postponedLedgers = true, append(m.postponedLedgers, l)
+		}
+		return
+	}
 	// The result of a survey could expire before a wave moves the VM.
-	if l.needsEarlySurvey() || l.lastSurvey != nil && l.lastSurvey.endTime.Equal(l.config.Clock.Now()) {
+	if l.needsEarlySurvey() || hasNewSurvey {
 		_ = l.applyDecision(forReconciliation) // A command that depends on the result reports the error.
 		if l.set != nil && l.set.record.IsLost {
 			l.set.vm.QueueReconcile() // A holder's return or confirmation does not queue it.
 		}
 	}
 	if l.needsEarlySurvey() {
-		l.config.Clock.SetAlarm(&l.alarm, l.config.Clock.Now().Add(retryInterval), l.QueueEarlySurvey)
+		l.manager.polls.Schedule(&l.poll, retryInterval, l.QueueEarlySurvey)
 	}
 }
 

@@ -35,3 +35,16 @@ func (s *Store) hasDeletedDisk(d *Disk) bool {
 }
 
 func (r *replica) isDeleted() bool { return r.store.hasDeletedDisk(r.group.disk) }
+
+// ListAbsentStores returns the names of the disconnected members of d, sorted.
+func (d *Disk) ListAbsentStores() (names []string) {
+	for _, g := range d.groups {
+		for _, r := range g.getMembers() {
+			if !r.store.IsConnected() {
+				names = append(names, r.store.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

@@ -170,6 +170,7 @@ func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 		survey.addGrants(description)
 	}
 	m.finishSurveyIfAnswered(description.RequestId)
+	m.config.EndWrite()
 }
 
 func (survey *Survey) addGrants(description *nodepb.SegmentDescription) {
@@ -238,6 +239,7 @@ func (m *Manager) removeFromSurveys(s *Store) {
 		if survey := m.surveys[requestID]; survey != nil && survey.endsAtQuorum {
 			maps.DeleteFunc(survey.pending, func(key replicaKey, _ bool) bool { return key.store == s.Name })
 			m.finishSurveyIfAnswered(requestID)
+			m.config.EndWrite()
 		}
 	}
 }

@@ -113,7 +113,7 @@ func (m *Manager) buildSnapshot(request *apiv1.CreateSnapshotRequest) (*record.S
 		}
 		value.Disks = append(value.Disks, &record.SnapshotDisk{Id: d.Id, Name: d.Name, SizeBytes: d.SizeBytes, Generation: getGeneration(d)})
 	}
-	return value, nil
+	return value, m.checkLimits(value)
 }
 
 func (m *Manager) checkNewSnapshot(d *segments.Disk) error {

@@ -76,6 +76,7 @@ func (m *Manager) removeSnapshot(s *snapshot) {
 
 func (m *Manager) unindexSnapshot(s *snapshot) {
 	s.isRemoved = true
+	m.segmentCount, s.segmentCount = m.segmentCount-s.segmentCount, 0
 	m.byName.Delete(s.Name)
 	delete(m.byID, s.Id)
 	delete(m.byCutID, s.CutId)
@@ -97,7 +98,11 @@ func (m *Manager) deleteCut(s *snapshot) {
 	if s.CutId == 0 {
 		return
 	}
-	m.tombstones.Add(&record.CutTombstone{Id: s.CutId, CreateUnixNs: m.config.Clock.Now().UnixNano()})
+	tombstone := &record.CutTombstone{Id: s.CutId, CreateUnixNs: m.config.Clock.Now().UnixNano()}
+	for _, saved := range s.Disks {
+		tombstone.DiskIds = append(tombstone.DiskIds, saved.Id)
+	}
+	m.tombstones.Add(tombstone)
 	delete(m.byCutID, s.CutId)
 	for _, saved := range s.Disks {
 		var names []string
@@ -112,4 +117,13 @@ func (m *Manager) deleteCut(s *snapshot) {
 			m.sendDeletion(m.stores[name], saved.Id, s.CutId)
 		}
 	}
+}
+
+// mayHaveReplicas reports whether a node lists the deleted cut, or a member of one of its disks has yet to report.
+func (m *Manager) mayHaveReplicas(tombstone *record.CutTombstone) bool {
+	isUnreported := func(name string) bool { return m.stores[name] == nil || !m.stores[name].hasReported }
+	return slices.ContainsFunc(tombstone.DiskIds, func(diskID uint64) bool {
+		d := m.config.GetDisk(diskID)
+		return d != nil && slices.ContainsFunc(listStoreNames(d), isUnreported) || m.isCutReported(diskID, tombstone.Id)
+	})
 }

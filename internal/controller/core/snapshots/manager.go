@@ -11,6 +11,7 @@
 package snapshots
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -28,9 +29,6 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
-
-// maxTombstoneCount is the number of the latest deleted and abandoned cuts that are remembered.
-const maxTombstoneCount = 100_000
 
 // Environment is the rest of the core.
 type Environment interface {
@@ -66,6 +64,7 @@ type Grants interface {
 // Config has the dependencies of a Manager.
 type Config struct {
 	Environment
+	Limits     Limits
 	Grants     Grants
 	Storage    *segments.Manager
 	Writes     *writes.Group
@@ -87,7 +86,9 @@ type Manager struct {
 	clones        map[uint64]*clone
 	stores        map[string]*storeSession
 	// reports has, by disk id, what the connected stores have reported.
-	reports       map[uint64]map[replicaKey]*nodepb.SnapshotReport
+	reports map[uint64]map[replicaKey]*nodepb.SnapshotReport
+	// segmentCount is the sum over the snapshots.
+	segmentCount  int
 	snapshotQueue workqueue.Queue[*snapshot]
 	cloneQueue    workqueue.Queue[*clone]
 }
@@ -97,6 +98,8 @@ type snapshot struct {
 	*record.Snapshot
 	// isUnknown marks a cut that stores report, and that has no record. Snapshot is not saved then.
 	isUnknown, isRemoved bool
+	// segmentCount is its share of Limits.SegmentCount.
+	segmentCount int
 	// creation is nil once the snapshot is ready.
 	creation *creation
 	// failure is why the creation has ended without a snapshot.
@@ -105,11 +108,13 @@ type snapshot struct {
 
 // Load takes ownership of the records of snapshots and clones.
 func Load(config Config, records []record.Record) *Manager {
+	config.Limits = cmp.Or(config.Limits, DefaultLimits)
 	m := &Manager{
 		config: config, byID: map[uint64]*snapshot{}, byCutID: map[uint64]*snapshot{}, byDisk: map[uint64][]*snapshot{}, clones: map[uint64]*clone{},
 		stores: map[string]*storeSession{}, reports: map[uint64]map[replicaKey]*nodepb.SnapshotReport{},
-		tombstones: writes.LoadBoundedSet(config.Writes, record.Select[*record.CutTombstone](records), maxTombstoneCount),
+		tombstones: writes.LoadBoundedSet(config.Writes, record.Select[*record.CutTombstone](records), config.Limits.TombstoneCount),
 	}
+	m.tombstones.IsNeeded = m.mayHaveReplicas
 	for _, value := range record.Select[*record.Snapshot](records) {
 		m.indexSnapshot(&snapshot{Snapshot: value})
 	}
@@ -127,6 +132,8 @@ func (m *Manager) indexSnapshot(s *snapshot) {
 	if s.isUnknown {
 		return
 	}
+	s.segmentCount = m.countSegments(s.Snapshot)
+	m.segmentCount += s.segmentCount
 	for _, d := range s.Disks {
 		m.byDisk[d.Id] = append(m.byDisk[d.Id], s)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/writes"
@@ -12,12 +13,18 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
+// reportDelay after its admission, the heartbeats of a node are taken to follow its first snapshot reports.
+const reportDelay = 30 * time.Second
+
 // storeSession is the stream of one admitted store node.
 type storeSession struct {
 	name                     string
 	session                  uint64
 	usedBytes, capacityBytes uint64
 	isFull                   bool
+	// hasReported is set by the first heartbeat from reportTime on.
+	reportTime  time.Time
+	hasReported bool
 	// takesManifests is set at the first heartbeat with feature.SnapshotManifests.
 	takesManifests bool
 	// replicas has the segment indexes of its reports, as a bit mask by disk id.
@@ -46,7 +53,7 @@ func listStoreNames(d *segments.Disk) (names []string) {
 func (m *Manager) ConnectStore(name string, session uint64) {
 	m.DisconnectStore(name)
 	if s, exists := m.config.Storage.GetStores().Get(name); exists && s.IsConnected() {
-		m.stores[name] = &storeSession{name: name, session: session, replicas: map[uint64]uint64{}, tasks: map[uint64]*task{}}
+		m.stores[name] = &storeSession{name: name, session: session, reportTime: m.getDeadline(reportDelay), replicas: map[uint64]uint64{}, tasks: map[uint64]*task{}}
 	}
 }
 
@@ -76,19 +83,21 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 		return
 	}
 	s.usedBytes, s.capacityBytes, s.isFull = heartbeat.GetLiveBytes(), heartbeat.CapacityBytes, heartbeat.IsFull
+	s.hasReported = m.config.Clock.IsDeadlineReached(s.reportTime)
 	m.sendEarlierManifests(s)
 	if len(heartbeat.Snapshots)+len(heartbeat.Tasks) == 0 {
 		return
 	}
-	defer m.config.Writes.Flush()
 	for _, report := range heartbeat.Snapshots {
 		if report.Index < vdisk.MaxSegmentCount {
 			m.applyReport(s, report)
+			m.config.Writes.Flush()
 		}
 	}
 	for _, report := range heartbeat.Tasks {
 		if t := s.tasks[report.Id]; t != nil {
 			m.applyTaskReport(t, report)
+			m.config.Writes.Flush()
 		}
 	}
 }
@@ -160,11 +169,13 @@ func findSpace(report *nodepb.SnapshotReport, cutID uint64) *nodepb.SnapshotSpac
 }
 
 func (m *Manager) isReported(s *snapshot) bool {
-	for _, saved := range s.Disks {
-		for _, report := range m.reports[saved.Id] {
-			if findSpace(report, s.CutId) != nil {
-				return true
-			}
+	return slices.ContainsFunc(s.Disks, func(saved *record.SnapshotDisk) bool { return m.isCutReported(saved.Id, s.CutId) })
+}
+
+func (m *Manager) isCutReported(diskID, cutID uint64) bool {
+	for _, report := range m.reports[diskID] {
+		if findSpace(report, cutID) != nil {
+			return true
 		}
 	}
 	return false

@@ -10,6 +10,9 @@ import (
 
 // Clock has the current time and the callbacks that wait for a later one.
 type Clock struct {
+	// AfterCallback, if not nil, follows each callback.
+	AfterCallback func()
+
 	now        time.Time
 	timers     *btree.BTreeG[timer]
 	lastNumber uint64
@@ -50,7 +53,9 @@ func (c *Clock) SetTime(now time.Time) {
 			return
 		}
 		c.timers.PopMin()
-		next.callback()
+		if next.callback(); c.AfterCallback != nil {
+			c.AfterCallback()
+		}
 	}
 }
 

@@ -13,11 +13,19 @@ type datedRecord interface {
 	GetCreateUnixNs() int64
 }
 
+// maxRetainedFactor times maxCount bounds the records that IsNeeded keeps.
+const maxRetainedFactor = 10
+
 // BoundedSet keeps the most recent records of one kind.
 type BoundedSet[T datedRecord] struct {
-	group    *Group
-	byID     map[uint64]T
-	byAge    []T
+	// IsNeeded, if not nil, keeps a record beyond maxCount while it returns true.
+	IsNeeded func(T) bool
+
+	group *Group
+	byID  map[uint64]T
+	byAge []T
+	// retained has the records that have left byAge and were needed at their last check.
+	retained []T
 	maxCount int
 }
 
@@ -34,14 +42,27 @@ func LoadBoundedSet[T datedRecord](group *Group, values []T, maxCount int) *Boun
 // Get returns nil for an id that is not in the set.
 func (s *BoundedSet[T]) Get(id uint64) T { return s.byID[id] }
 
-// Add writes value, and deletes the oldest record if the set is full.
+// Add writes value, and deletes up to three of the oldest records if the set is full.
 func (s *BoundedSet[T]) Add(value T) {
 	s.byID[value.GetId()] = value
 	s.byAge = append(s.byAge, value)
 	s.group.Create(value)
-	if len(s.byAge) > s.maxCount {
-		delete(s.byID, s.byAge[0].GetId())
-		s.group.Delete(s.byAge[0])
-		s.byAge = s.byAge[1:]
+	if len(s.retained) > 0 {
+		s.evictFirst(&s.retained)
 	}
+	// The second eviction drains the retained records of an earlier term.
+	for range min(len(s.byAge)-s.maxCount, 2) {
+		s.evictFirst(&s.byAge)
+	}
+}
+
+func (s *BoundedSet[T]) evictFirst(queue *[]T) {
+	value := (*queue)[0]
+	*queue = (*queue)[1:]
+	if s.IsNeeded != nil && len(s.retained) < maxRetainedFactor*s.maxCount && s.IsNeeded(value) {
+		s.retained = append(s.retained, value)
+		return
+	}
+	delete(s.byID, value.GetId())
+	s.group.Delete(value)
 }

@@ -1,0 +1,115 @@
+package grants_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/coretest"
+	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
+)
+
+// restoreAfterPowerCut returns a cluster with restored records, lost VMs, and store nodes that are still down.
+func restoreAfterPowerCut(t *testing.T, vmCount, diskCount int) *coretest.Cluster {
+	const vmsPerHost = 20
+	c := coretest.NewCluster(t, 1, vmCount/vmsPerHost, 3)
+	for index := range vmCount {
+		spec := coretest.NewSpec(fmt.Sprint("vm-", index))
+		spec.Disks = nil
+		for range diskCount {
+			spec.Disks = append(spec.Disks, &apiv1.DiskSpec{SizeBytes: 256 << 30})
+		}
+		coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: c.Hosts[index/vmsPerHost].Name, Wait: index == vmCount-1})
+	}
+	waitForAllVMs(c, coretest.StateRunning)
+	c.SwitchStores(c.Stores, nil)
+	for _, h := range c.Hosts {
+		h.Reboot(time.Second)
+	}
+	c.RestoreEtcd(c.TakeSnapshot())
+	c.Sleep(10 * time.Second)
+	waitForAllVMs(c, apiv1.VmState_VM_STATE_UNKNOWN)
+	return c
+}
+
+func waitForAllVMs(c *coretest.Cluster, state apiv1.VmState) {
+	c.WaitUntil(fmt.Sprint("all VMs are ", state), func() bool {
+		c.Sleep(time.Second)
+		return !slices.ContainsFunc(c.ListVMs(), func(v *apiv1.Vm) bool { return v.State != state })
+	})
+}
+
+func startAllVMs(c *coretest.Cluster) {
+	for _, v := range c.ListVMs() {
+		c.Term.Apply(func(leader *core.Core) {
+			_, err := leader.StartVM(&apiv1.StartVmRequest{Name: v.Spec.Name})
+			require.NoError(c.T, err)
+		})
+	}
+}
+
+func TestPollsOfLostVMsDoNotGrowWithTheirNumber(t *testing.T) {
+	t.Parallel()
+	c := restoreAfterPowerCut(t, 400, 1)
+	startAllVMs(c)
+	c.Sleep(time.Second)
+	leader, now, notifiedCount, totalCount := c.Term.Core, c.World.Now(), 0, 0
+	c.Term.OnNotify = func(topic core.Topic) {
+		if topic.VMID != 0 {
+			notifiedCount++
+		}
+	}
+	leader.QueueAllObjects() // All polls are then due together after a stall.
+	leader.Settle()
+	for tick := range 50 {
+		notifiedCount = 0
+		leader.SetTime(now.Add(time.Second + time.Duration(tick)*timers.PollPeriod))
+		leader.Settle()
+		require.LessOrEqual(t, notifiedCount, 2*timers.MaxPollsPerPeriod, "the VMs and their disks have one queue each")
+		totalCount += notifiedCount
+	}
+	require.Greater(t, totalCount, 400)
+	c.RestartController(2 * time.Second)
+	c.SwitchStores(nil, c.Stores)
+	waitForAllVMs(c, coretest.StateRunning)
+}
+
+func TestOpenSurveysDoNotGrowWithTheFleet(t *testing.T) {
+	t.Parallel()
+	c := restoreAfterPowerCut(t, 140, 8)
+	segmentCount := len(coretest.ListRecords[*record.Disk](c)[0].Segments)
+	c.SwitchStores(nil, c.Stores)
+	c.WaitUntil("the store nodes have streams", func() bool { return c.Term.Sessions[c.Stores[0].Name] != 0 })
+	// The store nodes hold their answers, so each survey stays open.
+	var heldCommands []func()
+	surveyedDisks, isHeld := map[uint64]bool{}, true
+	for _, s := range c.Stores {
+		session := c.Term.Sessions[s.Name]
+		receive := c.Term.Receivers[session]
+		c.Term.Receivers[session] = func(command proto.Message) {
+			if describe := command.(*nodepb.StoreCommand).GetDescribe(); describe != nil && isHeld {
+				surveyedDisks[describe.DiskId], heldCommands = true, append(heldCommands, func() { receive(command) })
+			} else {
+				receive(command)
+			}
+		}
+	}
+	c.Sleep(2 * time.Second)
+	require.Equal(t, 1024, len(surveyedDisks)*segmentCount, "no command has asked yet")
+	startAllVMs(c)
+	c.Sleep(2 * time.Second)
+	require.Equal(t, 4096, len(surveyedDisks)*segmentCount)
+	isHeld = false
+	for _, deliver := range heldCommands {
+		deliver()
+	}
+	waitForAllVMs(c, coretest.StateRunning)
+}
