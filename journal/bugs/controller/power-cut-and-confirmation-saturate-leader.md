@@ -8,4 +8,6 @@
 
 **Cost.** A poll comes later: after 10 s with 60,000 waiting disks, and after 3 minutes with 1.2 million. A command does not wait for a disk's poll.
 
+The tester's script needs `--unknown` for its `vm start-lost --all`, since the VMs are now `unknown` after a confirmation.
+
 **Tests.** `TestPollsOfLostVMsDoNotGrowWithTheirNumber`, `TestOpenSurveysDoNotGrowWithTheFleet` and `TestPollsShareAQuotaFairly`.
