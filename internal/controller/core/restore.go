@@ -16,7 +16,7 @@ import (
 // minTermDuration limits how often the false report of a node can end a term.
 const minTermDuration = 10 * time.Second
 
-const outdatedRecordReason = "the controllers' records were outdated, and the VM may have been stopped or deleted since, so it does not start by itself"
+const outdatedRecordReason = "the controllers' records were confirmed or restored, and may lack a stop or a deletion of the VM, so it does not start by itself"
 
 // restoreState is the part of Core that deals with records that are older than the hosts' state.
 type restoreState struct {
