@@ -24,7 +24,8 @@ const (
 var maxRecordsOfKind = map[string]int{
 	"disk": apiv1.MaxDiskCount + 1, "tombstone": 2 * (apiv1.MaxDiskCount + 2), "snapshot": vdisk.MaxSnapshotCount, "cuttombstone": 4,
 	"store": 2 * vdisk.ReplicaCount, "attempt": 8 * ArchiveSize, "controller": 7, "feature": len(feature.List()),
-	"new host": 2048, // One start can name that many.
+	"vm":       apiv1.MaxDiskCount + 2, // An adoption can take each disk from another VM.
+	"new host": 2048,                   // One start can name that many.
 }
 
 func (t *Term) checkGroupSize(changes []record.Change) {

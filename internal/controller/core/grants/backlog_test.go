@@ -82,6 +82,20 @@ func TestPollsOfLostVMsDoNotGrowWithTheirNumber(t *testing.T) {
 	waitForAllVMs(c, coretest.StateRunning)
 }
 
+func TestSurveysVerifyNoSignatureOfARecordedConfiguration(t *testing.T) {
+	c, verificationCount := restoreAfterPowerCut(t, 20, 2), 0
+	c.Config.Verifier = func(_, _ []byte) bool {
+		verificationCount++
+		return true
+	}
+	c.RestartController(0)
+	c.SwitchStores(nil, c.Stores)
+	c.Sleep(time.Second)
+	startAllVMs(c)
+	waitForAllVMs(c, coretest.StateRunning)
+	require.Zero(t, verificationCount)
+}
+
 func TestOpenSurveysDoNotGrowWithTheFleet(t *testing.T) {
 	t.Parallel()
 	c := restoreAfterPowerCut(t, 140, 8)

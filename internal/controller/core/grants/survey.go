@@ -14,7 +14,7 @@ const (
 	configurationTimeout = 10 * time.Second
 	// retryInterval is how often a ledger looks again at the nodes that an early survey waits for.
 	retryInterval = 500 * time.Millisecond
-	// maxSurveyedSegmentCount is where waves stop starting surveys. The leader verifies a signature for
+	// maxSurveyedSegmentCount is where waves stop starting surveys. The leader decodes a token for
 	// each replica, and with a longer backlog the surveys would time out and be repeated without end.
 	maxSurveyedSegmentCount = 2048
 	// Early surveys stop below that limit, so that they delay no wave. Those that commands need stop above it.

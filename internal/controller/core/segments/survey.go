@@ -161,7 +161,7 @@ func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 		return
 	}
 	delete(survey.pending, key)
-	if config, err := m.verifyToken(report.Configuration, survey.diskID, report.Index); err == nil {
+	if config, err := m.verifyUnrecordedToken(report.Configuration, survey.diskID, report.Index); err == nil {
 		survey.replicas[report.Index] = append(survey.replicas[report.Index], surveyedReplica{
 			SegmentDescription: description, store: s, config: config, isEmpty: description.JoinedVersion == 0 && report.LiveBytes == 0,
 			isSettledVoter:      report.IsVoting && report.AcceptedBallot == 0 && report.ConfigurationVersion == config.Version,

@@ -63,6 +63,18 @@ func (m *Manager) ReserveRepetition(tokenCount int) time.Time {
 	return now.Add(m.repetitionLimit.ReserveN(now, min(tokenCount, repeatedTokenBurst)).DelayFrom(now))
 }
 
+// verifyUnrecordedToken is verifyToken that needs no signature for what the record says itself.
+// Signatures would be most of the time of a survey, and after a restore every disk has one or two.
+func (m *Manager) verifyUnrecordedToken(token []byte, diskID uint64, index uint32) (*vdisk.SegmentConfig, error) {
+	if d := m.disks[diskID]; d != nil && int(index) < len(d.Segments) {
+		config, err := wire.VerifyConfig(func(_, _ []byte) bool { return true }, token)
+		if err == nil && config == d.BuildConfiguration(int(index)) {
+			return &config, nil
+		}
+	}
+	return m.verifyToken(token, diskID, index)
+}
+
 func (m *Manager) verifyToken(token []byte, diskID uint64, index uint32) (*vdisk.SegmentConfig, error) {
 	config, err := wire.VerifyConfig(m.config.Verifier, token)
 	if err == nil && (uint64(config.Disk) != diskID || config.Index != index) {
