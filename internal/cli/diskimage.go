@@ -41,16 +41,17 @@ func importDisk(command *cobra.Command, client *apiclient.Client, request *apiv1
 	if request.SizeBytes < uint64(imageBytes) {
 		return FormatUsageError("--size is %d bytes, and %s has %d", request.SizeBytes, path, imageBytes)
 	}
+	copyImage := (*image.Disk).Import
 	if err = createDiskForImport(command.Context(), client, request, source); status.Code(err) == codes.AlreadyExists && !overwrite {
 		err = fmt.Errorf("disk %q already exists; pass --overwrite to replace its contents", request.Name)
 	} else if status.Code(err) == codes.AlreadyExists {
-		err = checkExistingDiskSize(command, client, request)
+		copyImage, err = (*image.Disk).Overwrite, checkExistingDiskSize(command, client, request)
 	}
 	if err != nil {
 		return err
 	}
 	return copyDisk(command, client, request.Name, "Imported", source, func(_ *apiv1.Disk, disk *image.Disk, progress *image.Progress) error {
-		err := disk.Import(file, imageBytes, progress)
+		err := copyImage(disk, file, imageBytes, progress)
 		if err == nil {
 			err = source.CheckUnchanged(command.Context())
 		}

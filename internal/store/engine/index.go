@@ -30,6 +30,7 @@ type pageOwner uint64
 
 type segment struct {
 	recoveryAllowance recoveryAllowance
+	bulkAllowance     bulkAllowance
 
 	key       SegmentKey
 	handle    uint32

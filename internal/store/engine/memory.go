@@ -167,6 +167,15 @@ func (m *MemoryFileSystem) CorruptIndexPages(e *Engine, key SegmentKey, chunkInd
 	return true
 }
 
+// CorruptLatestIndexPages is CorruptIndexPages for the layer above the segment's last cut.
+func (m *MemoryFileSystem) CorruptLatestIndexPages(e *Engine, key SegmentKey, chunkIndex uint32) bool {
+	e.mutex.Lock()
+	s := e.getSegment(key)
+	layerKey := s.getLayer(len(s.layers) - 1).key
+	e.mutex.Unlock()
+	return m.CorruptIndexPages(e, layerKey, chunkIndex)
+}
+
 type namedPage struct {
 	name string
 	page int

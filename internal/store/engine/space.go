@@ -138,9 +138,28 @@ func (s *segment) isExempt(version vdisk.Version) bool {
 	return version.Epoch < s.watermark.Epoch || version.Sequence <= s.watermark.Sequence+ExemptWriteCount
 }
 
+// bulkAllowance lets an import replace a segment's data above bulkLimitPercent.
+type bulkAllowance struct {
+	grantNumber uint32
+	pageCount   int
+}
+
+// updateBulkAllowance precedes each bulk write. It adds the eighth by which the controller admits an import without a check.
+func (s *segment) updateBulkAllowance(version vdisk.Version) {
+	if grantNumber := version.Epoch.GrantNumber(); grantNumber > s.bulkAllowance.grantNumber {
+		s.bulkAllowance = bulkAllowance{grantNumber, s.livePageCount + s.livePageCount/8}
+	}
+}
+
+// hasBulkAllowance omits the unsettled blocks, which a refused write would keep from freeing their predecessors. A snapshot frees none.
+func (s *segment) hasBulkAllowance() bool {
+	return len(s.layers) == 0 && max(s.livePageCount-len(s.unsettled.order), 0) < s.bulkAllowance.pageCount
+}
+
 // exceedsBulkLimit also keeps the writes that stay unsettled behind a refused one from taking the guests' recovery reserve.
 func (e *Engine) exceedsBulkLimit(s *segment, write *Write) bool {
-	fits := e.isWithinLimit(len(write.Data), bulkLimitPercent) && (s.isExempt(write.Version) || e.hasRecoveryReserve(write, AllocationLimitPercent))
+	hasSpace := e.isWithinLimit(len(write.Data), bulkLimitPercent) || s.hasBulkAllowance()
+	fits := hasSpace && (s.isExempt(write.Version) || e.hasRecoveryReserve(write, AllocationLimitPercent))
 	return !fits && e.index.countNewBlocks(s, write.getExtent()) > 0 && !e.index.isOffsetByDiscards(s, write)
 }
 

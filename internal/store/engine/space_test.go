@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/vdisk"
 )
 
 // fillDisk writes new blocks until the engine refuses them even after
@@ -203,4 +205,37 @@ func TestBulkWritesLeaveGuestsTheirSpace(t *testing.T) {
 	for sequence := range uint64(2 * ExemptWriteCount) {
 		require.NoError(t, tryWrite(SegmentKey{Disk: 99}, sequence+1, false))
 	}
+}
+
+func TestBulkWritesReplaceTheDataOfASegmentAboveTheirLimit(t *testing.T) {
+	const fileBytes, fileCount, writeBlockCount, oldWriteCount = 1 << 20, 40, 16, 32
+	system := NewMemoryFileSystem()
+	system.SetCapacity(fileCount * fileBytes)
+	e := openEngine(t, system, fileBytes)
+	tryWrite := func(key SegmentKey, extent Extent, isBulk bool) error {
+		runUntilIdle(t, e)
+		write := newWrite(key, extent)
+		write.IsBulk = isBulk
+		_, err := e.Write(key, write)
+		if err == nil {
+			_, err = e.Settle(key, extent.Version)
+		}
+		return err
+	}
+	getExtent := func(grantNumber uint32, sequence uint64) Extent {
+		return Extent{vdisk.Version{Epoch: vdisk.NewEpoch(grantNumber, 1), Sequence: sequence}, sequence * writeBlockCount, writeBlockCount, false}
+	}
+	for sequence := uint64(1); e.isWithinLimit(0, bulkLimitPercent+7); sequence++ {
+		key := testKey
+		if sequence > oldWriteCount {
+			key = SegmentKey{Disk: 99}
+		}
+		require.NoError(t, tryWrite(key, getExtent(1, sequence), false))
+	}
+
+	require.NoError(t, tryWrite(testKey, Extent{getExtent(2, 1).Version, 0, (oldWriteCount + 1) * writeBlockCount, true}, true))
+	for sequence := range uint64(oldWriteCount * 9 / 8) {
+		require.NoError(t, tryWrite(testKey, getExtent(2, 2+sequence), true))
+	}
+	require.ErrorIs(t, tryWrite(testKey, getExtent(2, 2+oldWriteCount*9/8), true), errBulkLimit)
 }

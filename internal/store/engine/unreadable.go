@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"drainless/internal/platform/testhook"
+	"drainless/internal/rpc/vdisk"
 )
 
 // Without its index pages, the engine cannot tell which versions of a chunk it has acknowledged, so it refuses the
@@ -110,13 +111,26 @@ func (e *Engine) ListUnreadableChunks() []UnreadableChunk {
 	return slices.Clone(e.unreadable.chunks)
 }
 
-// ListUnreadableExtents returns the blocks that have a version in the chunk's index pages, without that version.
+// ListUnreadableExtents returns the blocks that have a version in the chunk's index pages, unless memory has data for them.
+// That version is unknown, so each extent has the highest that may show without it: a zero range's, or the cut of a lower layer.
 func (e *Engine) ListUnreadableExtents(unreadable UnreadableChunk) (extents []Extent) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if set := e.findUnreadableSet(unreadable); set != nil {
-		for offset := range set.current.iterateOffsets() {
-			extents = appendExtent(extents, Extent{FirstBlock: uint64(unreadable.Chunk)*ChunkBlocks + uint64(offset), BlockCount: 1})
+	set := e.findUnreadableSet(unreadable)
+	if set == nil {
+		return nil
+	}
+	var cut vdisk.Version
+	for _, l := range e.getSegment(unreadable.Key).layers {
+		if l.key == unreadable.layerKey {
+			cut = l.cut.Version
+		}
+	}
+	c := e.getSegment(unreadable.layerKey).findChunk(uint64(unreadable.Chunk))
+	for offset := range set.current.iterateOffsets() {
+		if c.findEntry(offset) == nil {
+			beneath := slices.MaxFunc([]vdisk.Version{cut, c.getZeroRun(offset).version}, vdisk.Version.Compare)
+			extents = appendExtent(extents, Extent{Version: beneath, FirstBlock: c.getBlock(offset), BlockCount: 1})
 		}
 	}
 	return extents

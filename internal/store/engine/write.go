@@ -64,6 +64,9 @@ func (e *Engine) storeWrites(key SegmentKey, writes []Write, isSettled bool) (po
 func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, equalVersions []vdisk.Version, copier *pageCopier) error {
 	extent := write.getExtent()
 	record := appendExtentRecord(e.record[:0], key, extent, isSettled)
+	if s := e.index.segments[key]; write.IsBulk && s != nil {
+		s.updateBulkAllowance(write.Version)
+	}
 	if extent.IsZero {
 		if err := e.checkZeroLimit(e.getSegment(key), write); err != nil {
 			return err

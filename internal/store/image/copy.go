@@ -40,6 +40,22 @@ type Progress struct {
 // followed by zeros. Holes and zero blocks take only index records. Every byte is durable
 // on a quorum when it returns.
 func (d *Disk) Import(image *os.File, imageBytes int64, progress *Progress) error {
+	return d.importRuns(image, imageBytes, runSelection{hasZeros: true, hasData: true}, progress)
+}
+
+// Overwrite is Import for a disk that has data. It reads the image twice, and writes all zeros
+// before any data, so that the disk never needs more space than it had before or has afterwards.
+func (d *Disk) Overwrite(image *os.File, imageBytes int64, progress *Progress) error {
+	if err := d.importRuns(image, imageBytes, runSelection{hasZeros: true}, progress); err != nil {
+		return err
+	}
+	return d.importRuns(image, imageBytes, runSelection{hasData: true}, progress)
+}
+
+// runSelection has the kinds of runs that a pass over an image writes.
+type runSelection struct{ hasZeros, hasData bool }
+
+func (d *Disk) importRuns(image *os.File, imageBytes int64, selection runSelection, progress *Progress) error {
 	if imageBytes > d.sizeBytes {
 		return fmt.Errorf("the image has %d bytes, and the disk only %d", imageBytes, d.sizeBytes)
 	}
@@ -49,12 +65,16 @@ func (d *Disk) Import(image *os.File, imageBytes int64, progress *Progress) erro
 		start, dataOffset := offset, findData(image, offset, imageBytes, d.sizeBytes)
 		if dataOffset > start {
 			length := min(dataOffset-start, maxHoleBytes)
-			group.Go(func() error { return d.writeRange(start, length, nil, progress) })
+			if selection.hasZeros {
+				group.Go(func() error { return d.writeRange(start, length, nil, progress) })
+			}
 			offset += length
 			continue
 		}
 		length := min(d.sizeBytes-start, chunkBytes)
-		group.Go(func() error { return d.importChunk(io.NewSectionReader(image, 0, imageBytes), start, length, progress) })
+		group.Go(func() error {
+			return d.importChunk(io.NewSectionReader(image, 0, imageBytes), start, length, selection, progress)
+		})
 		offset += length
 	}
 	if err := waitForCopy(d.ctx, group); err != nil {
@@ -82,7 +102,7 @@ func findData(image *os.File, offset, imageBytes, diskBytes int64) int64 {
 	return min(dataOffset&^(blockBytes-1), diskBytes)
 }
 
-func (d *Disk) importChunk(image *io.SectionReader, offset, length int64, progress *Progress) error {
+func (d *Disk) importChunk(image *io.SectionReader, offset, length int64, selection runSelection, progress *Progress) error {
 	chunk := buffer.Get(int(length))
 	defer chunk.Release()
 	imageLength := min(length, image.Size()-offset)
@@ -96,7 +116,9 @@ func (d *Disk) importChunk(image *io.SectionReader, offset, length int64, progre
 		if offset += runLength; isZero {
 			run = nil
 		}
-		group.Go(func() error { return d.writeRange(runOffset, runLength, run, progress) })
+		if isZero && selection.hasZeros || !isZero && selection.hasData {
+			group.Go(func() error { return d.writeRange(runOffset, runLength, run, progress) })
+		}
 	}
 	return group.Wait()
 }

@@ -32,7 +32,7 @@ func (s *segment) prepareGeneration(config *vdisk.SegmentConfig, index int, hasN
 			continue
 		}
 		for _, extent := range s.node.engine.ListUnreadableExtents(unreadable) {
-			if err := s.storeLostRange(wire.Range{FirstBlock: extent.FirstBlock, BlockCount: uint64(extent.BlockCount)}); err != nil {
+			if err := s.coverUnreadableExtent(extent); err != nil {
 				return err
 			}
 		}
@@ -41,6 +41,21 @@ func (s *segment) prepareGeneration(config *vdisk.SegmentConfig, index int, hasN
 		}
 	}
 	return nil
+}
+
+// coverUnreadableExtent takes a result of ListUnreadableExtents. A lost range would lose against the older version
+// beneath, so those blocks get the next version without data, which the unreadable version on another seed still replaces.
+func (s *segment) coverUnreadableExtent(beneath engine.Extent) error {
+	if !vdisk.LostVersion.Less(beneath.Version) {
+		return s.storeLostRange(wire.Range{FirstBlock: beneath.FirstBlock, BlockCount: uint64(beneath.BlockCount)})
+	}
+	write := engine.Write{Version: beneath.Version, FirstBlock: beneath.FirstBlock, BlockCount: beneath.BlockCount, IsLost: true, Purpose: engine.PurposeRecovery}
+	write.Version.Sequence++
+	err := s.recordMutation(s.node.engine.WriteSettled(s.key, write))
+	if err == nil {
+		s.recordLostWrite(&write)
+	}
+	return err
 }
 
 // coverIncompleteSeeds ends a seeding. A seed that has finished its own answers as complete, but has the range by then.

@@ -1,12 +1,14 @@
 package storetest_test
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/storetest"
 )
@@ -23,7 +25,7 @@ func newPagedFixture(t *testing.T) (*fixture, *owner) {
 
 func (f *fixture) corruptIndex(nodeIndex int, chunk uint32) {
 	node := f.Nodes[nodeIndex]
-	require.True(f.t, node.FileSystem.CorruptIndexPages(node.Engine, f.disk.GetKey(0), chunk))
+	require.True(f.t, node.FileSystem.CorruptLatestIndexPages(node.Engine, f.disk.GetKey(0), chunk))
 	_, state := f.readStored(nodeIndex, engine.ViewHighest, uint64(chunk)*engine.ChunkBlocks)
 	require.Equal(f.t, engine.BlockUnavailable, state)
 	node.ScheduleTick()
@@ -121,5 +123,42 @@ func TestGenerationReplacesTheUnreadableChunksOfItsSeeds(t *testing.T) {
 		}
 		f.requireEveryPairReads(o, 1, 0)
 		f.requireEveryPairReads(o, engine.ChunkBlocks, 1)
+	}
+}
+
+func TestGenerationReturnsNoOlderVersionFromBeneathAnUnreadableChunk(t *testing.T) {
+	for name, storeOlderVersion := range map[string]func(*fixture, *owner){
+		"discard":  func(f *fixture, o *owner) { f.waitFor(f.submit(o, newWrite(0, engine.ChunkBlocks, 0))) },
+		"snapshot": func(f *fixture, o *owner) { f.takeSnapshot(o, 1) },
+	} {
+		for damagedCount := 2; damagedCount <= 3; damagedCount++ {
+			t.Run(fmt.Sprintf("%s and %d damaged seeds", name, damagedCount), func(t *testing.T) {
+				f, o := newPagedFixture(t)
+				storeOlderVersion(f, o)
+				f.write(o, 0, 2)
+				f.write(o, 1, 3)
+				f.RunFor(quietPeriod)
+				f.hold(isPull)
+				for nodeIndex := range damagedCount {
+					f.corruptIndex(nodeIndex, 0)
+				}
+				o.host.Crash()
+				f.waitUntil(func() bool { return f.getReport(0).HasUnreadableChunks && f.getReport(1).HasUnreadableChunks })
+				f.recoverSegment(0b111, 0, 1, 2)
+				f.resumeRepair()
+				f.waitForRebuild()
+				o = f.coldStart("b")
+				for block := range uint64(2) {
+					if damagedCount == 3 {
+						read := f.submit(o, newRead(block, 1))
+						f.waitUntil(func() bool { return f.finished[read] })
+						require.ErrorIs(t, read.Err, client.ErrDataLoss)
+						f.write(o, block, 2+block)
+					}
+				}
+				f.waitForNoDamage()
+				f.requireEveryPairReads(o, 0, 2, 3, 0)
+			})
+		}
 	}
 }
