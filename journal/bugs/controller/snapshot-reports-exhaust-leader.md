@@ -10,4 +10,6 @@
 
 **Tests.** `TestSizesOfSnapshotsAreReportedAtABoundedRate` and `TestClusterRefusesSnapshotsBeyondItsLimits`. A third of the API generator's seeds have tiny limits.
 
+The tester's script passes with 3.0 GiB on the leader. It measured no report from the real replicas, since its 6 s fell between two, so it did not apply the steady rate of 3% of the replicas per second.
+
 **Not done.** The gateway's queue is still bounded in messages. Its bytes are bounded only by the limits and the rate above.
