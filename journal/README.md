@@ -18,6 +18,9 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A failed migration since the backup ended a VM's automatic restarts](bugs/agent/failed-attempt-ends-auto-restart.md)
 - [The grant of a failed attempt took over a VM](bugs/agent/failed-attempt-grant-takes-over-vm.md)
 - [`vm migrate` reported the VM's condition in place of its failure](bugs/agent/failed-move-reports-vm-condition.md)
+- [A stand-in that froze in the pre-copy paused the guest for 10 s](bugs/agent/frozen-destination-vmm-pauses-guest.md)
+- [An attempt stayed open while a polled QEMU was frozen](bugs/agent/frozen-qemu-blocks-attempt.md)
+- [Status polls during a freeze made the agent kill a live guest](bugs/agent/frozen-source-vmm-is-killed.md)
 - [A damaged record was not rebuilt in a full runtime directory](bugs/agent/full-directory-blocks-record-rebuild.md)
 - [A full host trapped every start that was placed on it](bugs/agent/full-host-traps-vm-start.md)
 - [The upgraded agent did not start on a full runtime directory](bugs/agent/full-runtime-directory-blocks-upgrade.md)
@@ -42,6 +45,8 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A disk with a queue depth of 1 crashed its agent](bugs/agent/queue-depth-one-crashes-agent.md)
 - [A reboot stopped a VM that could not start again](bugs/agent/reboot-leaves-vm-stopped.md)
 - [A reboot left a VM lost on an upgraded agent with a low descriptor limit](bugs/agent/reboot-stops-vm-on-upgraded-full-agent.md)
+- [A reload through a symbolic link hung every disk](bugs/agent/reload-by-other-path-hangs-disks.md)
+- [A reload that failed after its commit point left no agent](bugs/agent/reload-with-bad-setting-ends-both-agents.md)
 - [The leader killed a VM that a refused attempt had moved after all](bugs/agent/repeated-refused-attempt-kills-vm.md)
 - [A VM could not leave a host that had lost the store](bugs/agent/replay-wait-blocks-evacuation.md)
 - [A destination missed a device reset on the source](bugs/agent/reset-before-migration-is-missed.md)
@@ -49,6 +54,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A retry timer opened a connection inside a pause](bugs/agent/retry-inside-pause.md)
 - [A rollback paused a QEMU guest for 0.15 s per GiB that it had read](bugs/agent/rollback-unmaps-guest-memory-in-pause.md)
 - [A second agent in another container made a VM run twice](bugs/agent/second-agent-in-container.md)
+- [Without ptrace, a SIGCONT before the kill of a frozen destination lost the VM](bugs/agent/sigcont-before-kill-without-ptrace.md)
 - [A SIGCONT before the kill of a frozen destination could lose the VM](bugs/agent/sigcont-before-kill.md)
 - [A stand-in that finished its shutdown under the next agent counted as lost](bugs/agent/stand-in-power-off-reported-as-lost.md)
 - [A running VM with a stopped disk verified no restarted replica](bugs/agent/stopped-device-blocks-migration.md)
@@ -66,14 +72,23 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A wiped controller answered from its records once it had adopted a disk](bugs/controller/adopted-disk-ends-refusal-of-empty-records.md)
 - [An adopted VM lost `--auto-restart`](bugs/controller/adopted-vm-loses-auto-restart.md)
 - [An adopted VM lost its settings](bugs/controller/adoption-loses-settings.md)
+- [One `vm attach` crashed each controller in turn](bugs/controller/attach-to-diskless-vm-crashes-controllers.md)
+- [`controller backup` replaced a file that was no backup](bugs/controller/backup-replaces-any-file.md)
+- [After a confirmation, `controller backup` replaced a later backup](bugs/controller/backup-replaces-later-backup.md)
 - [`controller backup` replaced a symbolic link or a FIFO](bugs/controller/backup-replaces-symlink-or-fifo.md)
+- [A cold start did not fence a disk whose detachment was pending](bugs/controller/cold-start-does-not-fence-detaching-disk.md)
+- [A confirmation of current records kept `--auto-restart` VMs down](bugs/controller/confirmation-disables-auto-restart.md)
 - [A controller whose etcd failed did not log why](bugs/controller/controller-exits-without-cause.md)
 - [A controller that cannot name a joint version confirmed its source](bugs/controller/controller-lacks-joint-version.md)
 - [Replacing a controller at a new address ended the quorum](bugs/controller/controller-replaced-at-new-address.md)
 - [A controller's snapshot killed a running VM](bugs/controller/controller-snapshot-kills-running-vm.md)
 - [A controller that had once run alone stayed a second leader](bugs/controller/controller-with-own-etcd-second-leader.md)
 - [The current records refused nodes that outdated ones had admitted](bugs/controller/current-records-refuse-node.md)
+- [`vm delete --delete-disks` deleted a disk whose detachment was pending](bugs/controller/delete-disks-deletes-detaching-disk.md)
+- [After a restore, a disk could be deleted with its later snapshots](bugs/controller/delete-removes-unknown-snapshots.md)
 - [A deposed leader answered from its old records](bugs/controller/deposed-leader-answers-from-old-records.md)
+- [A pending `vm detach` said that a migrating VM had ended](bugs/controller/detach-reports-migrated-vm-as-ended.md)
+- [A hot-detached disk waited for the host that had released it](bugs/controller/detached-disk-waits-for-former-host.md)
 - [Disk operations gave wrong answers beside restores and failovers](bugs/controller/disk-operations-raced-with-restores.md)
 - [A backup saved a wiped controller's empty records](bugs/controller/early-backup-saves-lost-records.md)
 - [The embedded etcd never recovered from its quota](bugs/controller/embedded-etcd-nospace.md)
@@ -83,9 +98,11 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An etcd member accepted a wildcard certificate of a peer that it dialled](bugs/controller/etcd-dialer-accepts-wildcard.md)
 - [A full external etcd left no leader](bugs/controller/etcd-nospace-leaves-no-leader.md)
 - [With an external etcd, a removed controller counted for ever](bugs/controller/external-etcd-keeps-retired-controller.md)
+- [With an external etcd, the loss of one machine closed the records](bugs/controller/external-etcd-machine-loss-closes-records.md)
 - [An outage of an external etcd delayed the leader long after its end](bugs/controller/external-etcd-outage-delays-leader.md)
 - [A follower kept its cache across a restore of an external etcd](bugs/controller/external-etcd-restore-splits-records.md)
 - [An external etcd's own restore killed a running VM](bugs/controller/external-etcd-snapshot-kills-running-vm.md)
+- [`vm attach` reported success if the VM ended meanwhile](bugs/controller/failed-attach-exits-with-zero.md)
 - [A change of leader cancelled a start that followed a restore](bugs/controller/failover-cancels-start-after-restore.md)
 - [A change of leader dropped a stop that followed a restore](bugs/controller/failover-drops-stop-after-restore.md)
 - [A placement was refused when a follower failed](bugs/controller/follower-failure-refuses-placement.md)
@@ -96,43 +113,75 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An invalid new certificate ended etcd's quorum](bugs/controller/invalid-certificate-ends-etcd-quorum.md)
 - [An unreachable controller kept its second term](bugs/controller/isolated-leader-keeps-second-term.md)
 - [After a restore, an unreachable leader never ended its term](bugs/controller/isolated-leader-stays-after-restore.md)
+- [Records that were rolled back with their witnesses stayed open](bugs/controller/k12-rollback-with-witnesses-stays-open.md)
+- [A snapshot that was later than the restored backup could only be deleted](bugs/controller/k14-later-snapshot-is-unusable.md)
+- [`AttachDisk` gave a data disk to a stand-in](bugs/controller/k3-api-attach-overwrites-disk.md)
+- [A restart of most controllers beside an absent controller or witness closes the records](bugs/controller/k41-restart-with-absent-witness-closes-records.md)
+- [A controller whose records were given up led beside the real leader](bugs/controller/k87-given-up-controller-diverges.md)
+- [A killed export blocked `disk resize` and `vm attach` for good](bugs/controller/killed-export-blocks-resize-and-attach.md)
+- [A large backup took quadratic time, and outlasted its revision](bugs/controller/large-backup-outlasts-compaction.md)
 - [One request left a record that made every leader lose its term](bugs/controller/large-options-stop-every-leader.md)
 - [A page of large VMs exceeded the size of a message](bugs/controller/large-page-exceeds-message.md)
 - [A rolled-back majority elects a leader if the nodes are late](bugs/controller/late-nodes-hide-controller-rollback.md)
+- [The restore of a later backup refused a running copy for good](bugs/controller/later-backup-refuses-running-copy.md)
 - [A second request overwrote a pending stop](bugs/controller/later-request-overwrites-stop.md)
 - [A leader whose API port was unreachable kept its term](bugs/controller/leader-with-unreachable-api-keeps-term.md)
 - [A rate limit outlasts a restore of the controllers](bugs/controller/limit-outlasts-restore.md)
 - [After a restore, one store node's old deletion made a running VM's disk unusable](bugs/controller/minority-deletion-strands-live-disk.md)
 - [A stop mark on a minority killed a later boot](bugs/controller/minority-stop-mark-kills-running-vm.md)
 - [A controller that moved with its data never rejoined after 1,000 writes](bugs/controller/moved-controller-never-rejoins.md)
+- [One number that was not finite broke every JSON list of VMs](bugs/controller/nan-breaks-json-lists.md)
 - [A restart of every node hid a controller's rollback](bugs/controller/node-restart-hides-controller-rollback.md)
 - [Nodes followed a controller that had lost its records](bugs/controller/nodes-follow-controller-with-lost-records.md)
 - [A rolled-back majority elected a leader just before the nodes connected](bugs/controller/nodes-miss-the-election-delay.md)
 - [An old leader ignored the options of a new command](bugs/controller/old-leader-accepts-new-options.md)
 - [An earlier leader would call the source of a superseded attempt safe](bugs/controller/old-leader-ignores-unfenced-source.md)
 - [A completed restore hid a later loss of a VM](bugs/controller/old-restore-hides-lost-vms.md)
+- [A restart beside a dead machine left no leader and stalled every disk](bugs/controller/one-restart-beside-dead-machine-stalls-disks.md)
 - [Hosts that share too little CPU time reconnect without end](bugs/controller/overloaded-hosts-reconnect-forever.md)
 - [A start waited for an import that it prevented](bugs/controller/pending-start-blocks-import.md)
+- [After a power cut and a confirmation, the disks of lost VMs saturated the leader](bugs/controller/power-cut-and-confirmation-saturate-leader.md)
 - [A backup from before an upgrade turned off the holder check](bugs/controller/pre-upgrade-backup-skips-holder-check.md)
 - [The wait for a silent controller ended at its first refused connection](bugs/controller/rebooted-machine-ends-election-delay.md)
 - [A renewed certificate never reached an external etcd](bugs/controller/renewal-misses-external-etcd.md)
 - [A leader that a restore had replaced booted a deleted VM on a reused disk](bugs/controller/replaced-leader-adopts-higher-term.md)
+- [After a restore, a VM whose only disk had been replaced ran twice](bugs/controller/replaced-only-disk-runs-vm-twice.md)
+- [A VM with cloud-init data did not boot after its root disk was replaced](bugs/controller/replaced-root-disk-does-not-boot.md)
 - [A wave released a replaced voter before any node had its successor](bugs/controller/replaced-voter-released-too-early.md)
 - [A refused request took 40 times its size in memory](bugs/controller/request-decoding-exhausts-controller.md)
+- [`disk resize` never returned if its disk was attached or deleted meanwhile](bugs/controller/resize-beside-attach-never-returns.md)
 - [A restart made a wiped controller answer from its empty records](bugs/controller/restart-ends-refusal-of-empty-records.md)
 - [A deleted VM booted by itself after a restore](bugs/controller/restore-auto-restarts-deleted-vm.md)
 - [A deleted disk made commands wait for ever after a restore](bugs/controller/restore-deleted-disk-hangs-commands.md)
+- [`snapshot list` crashed the leader after a restore](bugs/controller/restore-deleted-disk-panics-leader.md)
+- [A restore killed a VM whose former disk had been used elsewhere](bugs/controller/restore-detached-disk-kills-vm.md)
 - [After a restore, a rebuilt voter took itself for rolled back](bugs/controller/restore-discards-rebuilt-voter.md)
 - [A restored leader dropped the UEFI variables of a VM that had moved](bugs/controller/restore-drops-uefi-variables.md)
 - [A restore forgot `store confirm-empty`](bugs/controller/restore-forgets-confirm-empty.md)
 - [After a restore, a renamed host or a host of a `--no-reboot` wave got a VM during its hook](bugs/controller/restore-forgets-hook-without-mark.md)
 - [`disk recover` made a half-imported disk count as complete](bugs/controller/restore-forgets-interrupted-import.md)
 - [After a restore from before `disk recover`, the discarded replicas served old data](bugs/controller/restore-forgets-recovery.md)
+- [After a restore, commands deleted or fenced disks that a running VM used](bugs/controller/restore-frees-disks-of-running-vm.md)
+- [After a restore, a resized VM had its old size and could not migrate](bugs/controller/restore-keeps-old-vm-size.md)
+- [After a restore, a disk that had moved between recorded VMs was unprotected](bugs/controller/restore-moved-disk-is-unprotected.md)
+- [The advised `vm delete` left another VM that could neither migrate nor stop](bugs/controller/restore-remedy-strands-vm.md)
+- [A restored pending attachment was repeated under the same grant](bugs/controller/restore-repeats-attach-and-kills-vm.md)
+- [A restored pending detachment took a disk that the guest had got back](bugs/controller/restore-repeats-detach.md)
 - [Admitting a replaced host killed its VMs](bugs/controller/restore-replaced-host-kills-vm.md)
+- [After a restore from before the upgrade, a UEFI VM booted with old variables](bugs/controller/restore-reverts-uefi-variables.md)
 - [An export of one disk hid the user of another](bugs/controller/restore-shared-grant-counter-hides-user.md)
+- [After a restore, one recovered disk made a snapshot's other disks unreadable](bugs/controller/restore-strands-partial-snapshot.md)
+- [After a restore, a snapshot or an export lacked the end of a grown disk](bugs/controller/restore-truncates-new-snapshot.md)
+- [A restore that lacked about 4,000 revocations stopped every leader](bugs/controller/restore-with-many-revocations-stops-leaders.md)
+- [After a restore, about 4,000 snapshots stopped every leader](bugs/controller/restore-with-many-snapshots-stops-leaders.md)
+- [A restored open attempt kept a superseded copy running](bugs/controller/restored-attempt-keeps-superseded-copy.md)
+- [After a restore, a pending `vm delete --delete-disks` refused the advised remedy](bugs/controller/restored-deletion-blocks-its-remedy.md)
+- [A restored snapshot or clone of a deleted disk crashed every leader](bugs/controller/restored-snapshot-crashes-every-leader.md)
 - [A restored start ran a VM on two hosts](bugs/controller/restored-start-runs-vm-twice.md)
 - [A restored stop killed a later boot](bugs/controller/restored-stop-kills-later-boot.md)
 - [A stop never ended after a restore](bugs/controller/restored-stop-never-ends.md)
+- [A restored tombstone killed a VM that earlier records had started again](bugs/controller/restored-tombstone-kills-running-vm.md)
+- [The deletion of a restored UEFI VM deleted a disk that another VM used](bugs/controller/restored-vm-deletes-used-variables-disk.md)
 - [A controller that resumed from a pause let a rolled-back one vote](bugs/controller/resumed-controller-admits-rollback.md)
 - ["Safe to reboot" cost the quorum after a reduction of the controllers](bugs/controller/retired-controllers-still-vote.md)
 - [A backup of rolled-back records replaced the good one](bugs/controller/rolled-back-controller-overwrites-backup.md)
@@ -144,13 +193,20 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A node could try a silent controller twice in a row](bugs/controller/silent-controller-is-tried-twice.md)
 - [Adding two controllers to a single one ended its quorum](bugs/controller/single-controller-grown-to-three.md)
 - [One controller with a slow disk prevented every election](bugs/controller/slow-disk-controller-blocks-election.md)
+- [The reports of written snapshots exhausted the controllers](bugs/controller/snapshot-reports-exhaust-leader.md)
+- [A snapshot that was deleted during a maintenance came back as unknown](bugs/controller/snapshot-rotation-revives-deleted-snapshot.md)
+- [Without a leader, stalled disks raised no alert](bugs/controller/stalled-disks-raise-no-alert-without-leader.md)
 - [A stalled handshake delayed a starting controller](bugs/controller/stalled-handshake-delays-controller.md)
 - [Stalled TLS handshakes delayed a controller's new connections](bugs/controller/stalled-handshakes-delay-api.md)
+- [`vm start` beside a pending migration stored both requests](bugs/controller/start-beside-pending-move.md)
+- [After a restore, `vm start-lost` booted a deleted VM](bugs/controller/start-lost-boots-deleted-vm.md)
 - [A start made a pending stop succeed](bugs/controller/start-makes-pending-stop-succeed.md)
 - [A controller that waited for a peer named no cause](bugs/controller/starting-controller-names-no-cause.md)
+- [`cluster status` scanned the fleet for each feature during an upgrade](bugs/controller/status-scans-fleet-during-upgrade.md)
 - [Two more stops of an auto-restart VM were confirmed without a mark](bugs/controller/stop-confirmed-without-mark.md)
 - [After a restore, a stop was confirmed by discarded replicas](bugs/controller/stop-marks-discarded-replicas.md)
 - [A stop returned before the replicas' positions were known](bugs/controller/stop-returns-before-final-positions.md)
+- [After a false `host confirm-down`, a disk leaves a stopped VM without a fence](bugs/controller/stopped-detach-is-not-fenced.md)
 - [Store nodes refused the real leader after a stray controller](bugs/controller/store-refuses-leader-after-stray-controller.md)
 - [A superseded boot was migrated after a restore](bugs/controller/superseded-boot-migrates-after-restore.md)
 - [A superseded migration reported that the VM did not move](bugs/controller/superseded-move-reports-no-move.md)
@@ -160,7 +216,9 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A guest's power-off was shown as stopped before a disk had its mark](bugs/controller/unmarked-power-off-shows-stopped.md)
 - [A stop without a store quorum was lost with the records](bugs/controller/unmarked-stop-restarts-vm.md)
 - [A command that reached only followers never ended](bugs/controller/unreachable-leader-hangs-command.md)
+- [A clone that had not started was adopted as a complete disk of zeros](bugs/controller/unstarted-clone-is-adopted-as-complete.md)
 - [A wiped controller answered from its records after an upgrade of its store nodes](bugs/controller/upgraded-stores-end-refusal-of-empty-records.md)
+- [Two detachments left a VM without a disk, and `vm attach` crashed the leader](bugs/controller/vm-without-disks-crashes-leader.md)
 - [A controller that waited for etcd's quorum hid a peer's rollback](bugs/controller/waiting-controller-hides-rollback.md)
 - [The warmup ended before the nodes had left a frozen controller](bugs/controller/warmup-ends-before-nodes-return.md)
 - [A wiped controller takes its removed identity](bugs/controller/wiped-controller-takes-removed-identity.md)
@@ -170,7 +228,9 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 
 - [An intact qcow2 file with leaked clusters is refused](bugs/images/amended-qcow2-is-refused.md)
 - [The import of a block device stored stale pages](bugs/images/block-device-import-reads-stale-cache.md)
+- [`disk clone` reported another disk's success](bugs/images/clone-reports-other-disk.md)
 - [A completed import stayed incomplete after a restore](bugs/images/completed-import-stays-incomplete.md)
+- [A completed import or restore exited with 1](bugs/images/completed-restore-exits-with-one.md)
 - [An export of a half-imported disk replaced a good image](bugs/images/export-of-incomplete-disk-replaces-image.md)
 - [An image that changed during its import gave a corrupt disk](bugs/images/image-changed-during-import.md)
 - [An import returned before its third replicas had the data](bugs/images/import-returns-before-third-replica.md)
@@ -178,21 +238,73 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Two kinds of intact qcow2 files were refused as truncated](bugs/images/intact-qcow2-is-refused.md)
 - [An interrupted copy erased the mark of an incomplete disk](bugs/images/interrupted-copy-erases-incomplete-mark.md)
 - [A killed export leaves a hidden temporary file](bugs/images/killed-export-leaves-temporary-file.md)
+- [`qemu-img` could not read a long chain](bugs/images/long-chain-is-unreadable-by-qemu-img.md)
+- [One lost block made the export of a snapshot save nothing](bugs/images/lost-block-blocks-snapshot-export.md)
 - [An LZMA file or a VMDK descriptor was imported as a raw disk](bugs/images/lzma-file-is-imported-as-raw.md)
 - [An image that was written through a mapping gave a mixed disk](bugs/images/mapped-image-changes-during-import.md)
+- [A failed export left neither the old nor the new one restorable](bugs/images/overwrite-on-full-file-system.md)
 - [An image that ended before its tables was imported as zeros](bugs/images/qcow2-without-l1-table-imports-zeros.md)
 - [The first file of a segmented DMG was imported with wrong data](bugs/images/segmented-dmg-is-imported.md)
+- [An overlay was written on a chain that could not be restored](bugs/images/since-accepts-broken-chain.md)
+- [`--since ../FILE` failed in a linked working directory](bugs/images/since-fails-in-linked-directory.md)
+- [An overlay named a symbolic link as its base](bugs/images/since-records-symbolic-link.md)
 - [The zeros of an import filled the store](bugs/images/sparse-import-fills-store.md)
+- [A trim of unused space inflated each overlay](bugs/images/trim-inflates-overlay.md)
 - [A truncated fixed VHD was imported as a shorter raw disk](bugs/images/truncated-fixed-vhd-is-imported.md)
 - [A qcow2 file that lacked less than a cluster was imported with zeros](bugs/images/truncated-qcow2-is-imported.md)
+- [`vm create` accepted cloud-init files that cloud-init ignores](bugs/images/unusable-cloud-init-data-is-accepted.md)
 - [An import dropped the end of an intact VHD](bugs/images/vhd-import-drops-tail.md)
 - [A differencing VMDK was imported without its parent](bugs/images/virtualbox-snapshot-is-imported.md)
 - [A qcow2 image with a zeroed table was imported as zeros](bugs/images/zeroed-table-imports-zeros.md)
 
+## bugs/libvirt
+
+- [A restart of the agent turned a restore into a boot](bugs/libvirt/agent-restart-turns-restore-into-boot.md)
+- [`--attempt-timeout` cancelled a libvirt migration that advanced](bugs/libvirt/attempt-timeout-cancels-advancing-domain.md)
+- [libvirt's autostart deadlocked with the agent](bugs/libvirt/autostart-deadlocks-with-agent.md)
+- [`libvirt check` passed although libvirtd had not loaded the hook](bugs/libvirt/check-passes-without-loaded-hook.md)
+- [After a restore of the controllers, no saved domain could be restored](bugs/libvirt/controller-restore-blocks-saved-images.md)
+- [After `virsh detach-interface`, a migration forwarded no frame](bugs/libvirt/detached-nic-stops-frame-forwarding.md)
+- [A drain turned off a domain's autostart](bugs/libvirt/drain-drops-autostart.md)
+- [A drain resumed a domain that was restored as paused](bugs/libvirt/drain-resumes-paused-domain.md)
+- [A domain with 7 hot-plugged DIMMs could not migrate, and a save lost it](bugs/libvirt/eighth-memory-region-loses-saved-domain.md)
+- [A failed move named neither the hook's refusal nor libvirt's error](bugs/libvirt/failed-move-hides-its-cause.md)
+- [A failed restore made the saved image unrestorable](bugs/libvirt/failed-restore-outdates-image.md)
+- [A domain with pages of 1 GiB got no request served](bugs/libvirt/gigabyte-pages-stop-disks.md)
+- [`libvirt import` copied the disks of a running domain](bugs/libvirt/import-accepts-running-domain.md)
+- [`libvirt import` dropped a disk's serial number and limits silently](bugs/libvirt/import-drops-serial-and-iotune.md)
+- [After a crash of the agent, an older image with the latest XML ran on newer disks](bugs/libvirt/k2-older-image-runs-after-agent-crash.md)
+- [A restart of libvirtd killed a domain whose stop waited for a frozen agent](bugs/libvirt/libvirtd-restart-under-frozen-agent-kills-domain.md)
+- [A crash of the agent before its reply to the hook outdated a saved image](bugs/libvirt/lost-reply-turns-restore-into-boot.md)
+- [A migration of a stopped guest crashed QEMU 11.1 after a restart of the agent](bugs/libvirt/migration-after-agent-restart-crashes-qemu.md)
+- [Twenty parallel migrations deadlocked with the agent](bugs/libvirt/parallel-migrations-starve-libvirtd.md)
+- [libvirt started a domain without drainless disks on a host that was reported safe](bugs/libvirt/plain-domain-starts-on-safe-host.md)
+- [Any process of QEMU's group was served on a domain's disk socket](bugs/libvirt/qemu-group-reaches-disk-socket.md)
+- [A reboot lost a save that no controller had heard of](bugs/libvirt/reboot-loses-unreported-save.md)
+- [A reload of the agent during a save crashed QEMU 11.1](bugs/libvirt/reload-during-save-crashes-qemu.md)
+- [A confirmation of the records stranded every saved domain](bugs/libvirt/restore-strands-saved-domain.md)
+- [A resume without the lease ran a released source beside its destination](bugs/libvirt/resume-without-lease-runs-two-copies.md)
+- [The controller dropped the image of a domain whose arrival it had not recorded](bugs/libvirt/save-after-unreported-migration-is-refused.md)
+- [A snapshot of a suspended domain failed](bugs/libvirt/snapshot-of-suspended-domain-fails.md)
+- [An older image with the latest XML ran if its guest had just woken from a suspend](bugs/libvirt/suspended-older-image-runs-on-newer-disks.md)
+- [A domain that needed more than `--max-throttle` copied its memory for an hour](bugs/libvirt/unconverging-domain-is-never-refused.md)
+- [The hook accepted a reconnect timeout of 0](bugs/libvirt/zero-reconnect-timeout-is-accepted.md)
+
 ## bugs/network
 
+- [A guest that left a broken bridge moved to a smaller MTU](bugs/network/broken-source-allows-smaller-mtu.md)
+- [A destination's tap that had left its bridge stayed `verified`](bugs/network/detached-destination-tap-is-verified.md)
+- [The evacuation of a host without its uplink blamed the destination](bugs/network/evacuation-blames-healthy-destination.md)
+- [A host that lost its broadcasts stayed `verified`](bugs/network/lost-broadcast-stays-verified.md)
 - [A migrated guest was unreachable from its former host while that host's agent was down](bugs/network/moved-guest-unreachable-from-source-bridge.md)
 - [A network program that left a background process failed every start](bugs/network/network-program-with-child-fails.md)
+- [A rate limit on the tap silently turned forwarding off](bugs/network/own-qdisc-disables-forwarding.md)
+- [Two hosts with one bad patch verified each other](bugs/network/patched-hosts-verify-each-other.md)
+- [A rack without its uplink made healthy hosts `broken`](bugs/network/rack-fault-breaks-healthy-host.md)
+- [A reload ended a network program's `check`](bugs/network/reload-forgets-program-check.md)
+- [Taps changed the address of a bridge without an uplink](bugs/network/taps-change-bridge-address.md)
+- [A guest moved to a `broken` host if the network had been `unverified`](bugs/network/unverified-destination-is-not-rechecked.md)
+- [A wave passed a host that could create no tap](bugs/network/wave-passes-host-without-taps.md)
 
 ## bugs/qemu
 
@@ -226,6 +338,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [With the usual descriptor limit, a QEMU VM with many queues never booted](bugs/qemu/qemu-descriptor-limit-hangs-boot.md)
 - [A confined QEMU could give itself real-time priority](bugs/qemu/qemu-takes-real-time-priority.md)
 - [A migrated guest with a NIC crashed QEMU at its next reboot](bugs/qemu/reboot-after-migration-kills-nic-guest.md)
+- [QEMU crashed at a reset with a pending detachment, under a frozen agent that was killed](bugs/qemu/reboot-with-pending-detach-crashes-qemu.md)
 - [A BIOS guest that was once suspended could not power off](bugs/qemu/resumed-guest-cannot-power-off.md)
 - [A migration killed a guest that had a ring in ROM](bugs/qemu/ring-in-rom-aborts-qemu.md)
 - [QEMU 11.1 crashes when it saves a disconnected disk](bugs/qemu/save-without-agent.md)
@@ -249,25 +362,44 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 
 ## bugs/security
 
+- [The audit log took another certificate's call for a repetition](bugs/security/audit-merges-certificates.md)
+- [The audit log omitted the refused calls of nodes](bugs/security/audit-omits-refused-nodes.md)
+- [The refusal of a backdated replacement advised another replacement](bugs/security/backdated-replacement-certificate-is-refused.md)
 - [A node was refused for 10 s after its clock stepped back](bugs/security/clock-step-refuses-node.md)
+- [An early clock at the boot kept the daemons down](bugs/security/early-clock-stops-units.md)
+- [A Go client never used its new certificate after a refusal](bugs/security/go-client-stays-revoked.md)
 - [Any host certificate can attract VMs](bugs/security/host-attracts-vms.md)
 - [A host is trusted for its capacity and its pool](bugs/security/host-declares-its-capacity.md)
 - [`pki issue` left the grant key in a host's credentials](bugs/security/issue-keeps-grant-key.md)
+- [After a restore, the grant of a failed attempt took the VM from its owner](bugs/security/k30-failed-grant-takes-vm-after-restore.md)
+- [`--log-level warn` turned the audit log off](bugs/security/log-level-disables-audit.md)
 - [One store node could make its peers rebuild everything](bugs/security/peer-forces-rebuilds.md)
 - [`pki init` replaced the keys of an authority](bugs/security/pki-init-overwrites-keys.md)
+- [A power loss after `pki issue` left the new key beside the old certificate](bugs/security/power-loss-splits-issued-credentials.md)
+- [`pki revoke` revoked nothing if the issuer's clock was ahead](bugs/security/revocation-depends-on-issuer-clock.md)
 - [`pki revoke` of a mistyped node succeeded](bugs/security/revocation-of-mistyped-node-succeeds.md)
+- [A revoked operator could confirm restored records](bugs/security/revoked-operator-confirms-restore.md)
+- [A revoked serial number excluded a host of the next CA](bugs/security/revoked-serial-excludes-host-of-new-ca.md)
+- [Many revocations by serial number made a restore undo later ones](bugs/security/serial-revocations-do-not-survive-restore.md)
+- [A cluster without a disk or VM kept its revocations from the nodes](bugs/security/unused-cluster-keeps-revocations-from-nodes.md)
 - [A confined VMM could read its agent's key](bugs/security/vmm-reads-node-key.md)
 
 ## bugs/store
 
 - [`store abandon` of a node that runs without its mount ends no wait](bugs/store/abandon-of-unmounted-node-keeps-waiting.md)
 - [Without a spare node, `store abandon` did not end the wait for a damaged block](bugs/store/abandon-without-spare-keeps-waiting.md)
+- [Moves that waited for an absent host stopped the rebuilds of other disks](bugs/store/blocked-moves-stop-other-rebuilds.md)
 - [Store nodes on btrfs exited at half of their capacity](bugs/store/btrfs-enospc-crash-loop.md)
+- [A node that had missed a discard and new writes filled up in its catch-up](bugs/store/catch-up-fills-node-before-discards.md)
+- [A clone of a snapshot from before a discard filled the store](bugs/store/clone-of-trimmed-disk-fills-store.md)
+- [With closed records, `cluster status` reported no degraded segment](bugs/store/closed-status-reports-healthy-disks.md)
 - [A replaced voter was forgotten while it was a connected learner](bugs/store/connected-learner-forgets-former-voter.md)
 - [A corrupt replay on one voter was never repaired](bugs/store/corrupt-replay-is-never-repaired.md)
 - [A store node exited at its descriptor limit](bugs/store/descriptor-limit-crashes-node.md)
 - [A discarded copy dropped its store positions](bugs/store/discarded-copy-drops-positions.md)
+- [Discards of single blocks take 6 GiB of index per TiB](bugs/store/discards-grow-memory.md)
 - [Small discards filled the nodes](bugs/store/discards-stop-overwrites.md)
+- [A drain or `store maintenance` released the target of a proposed move](bugs/store/drain-misses-proposed-move.md)
 - [A dropped election kept a segment from being rebalanced](bugs/store/dropped-election-blocks-rebalance.md)
 - [An empty directory counted as the search of a former replica](bugs/store/empty-former-replica-loses-block.md)
 - [An empty store node ended the wait for a recovery after a restore](bugs/store/empty-survivor-ends-restore-wait.md)
@@ -284,40 +416,75 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A full store stops the writes of every guest](bugs/store/full-store-stops-guests.md)
 - [After a power loss, full store nodes gave no replica away](bugs/store/full-unverified-replicas-serve-no-copy.md)
 - [Full voters were not replaced while a cold start waited for them](bugs/store/full-voters-are-never-replaced.md)
+- [A grown disk filled three store nodes and stalled beside empty ones](bugs/store/grown-disk-stalls-beside-empty-nodes.md)
+- [A drain left large reads at 5 s for good](bugs/store/hedged-reads-collapse-after-drain.md)
+- [`HELD` did not count discarded blocks until the segment's next write](bugs/store/held-ignores-discard.md)
+- [Later reads hid a hung one, and maintenance had no timer](bugs/store/hung-read-is-hidden.md)
 - [A cut between a store node and the host of an idle guest did not show](bugs/store/idle-host-cut-is-healthy.md)
+- [The scrub of an idle node grew the log until the node refused fences](bugs/store/idle-scrub-fills-log.md)
+- [An import over a disk with a snapshot filled the store](bugs/store/import-over-snapshot-fills-store.md)
 - [An interrupted return of a data directory ended the wait for it](bugs/store/interrupted-return-forgets-former-voter.md)
+- [After `disk recover`, a segment without a survivor read as zeros](bugs/store/k16-lost-segment-reads-zeros.md)
+- [A superseded owner verified a replica that had lost its successor's writes](bugs/store/k18-superseded-owner-verifies-replica.md)
+- [The merged positions that 0.2.0 left for a stopped disk counted as exact](bugs/store/k22-early-state-counts-as-exact.md)
+- [`store maintenance` released a voter just after an idle guest's host had lost its link to another](bugs/store/k43-maintenance-misses-idle-cut.md)
+- [After an orderly restart beside a dead voter, a disk waited for `store abandon`](bugs/store/k59-orderly-restart-waits-for-abandon.md)
+- [After `store abandon`, the original directory returns and a read waits again](bugs/store/k66-returned-directory-renews-wait.md)
+- [A replica that had missed writes was reported healthy if the VM had migrated since](bugs/store/lagging-replica-is-healthy-after-migration.md)
+- [A replica that joins between a guest's end and its report gets no exact position](bugs/store/late-end-report-leaves-new-voter-unverified.md)
 - [The controller deleted the only intact copy of a block](bugs/store/learner-gives-up-block.md)
 - [A learner gave up every block of a badly corrupt source at once](bugs/store/learner-skips-wait-for-intact-voter.md)
 - [A move waits for a connected node that was rolled back](bugs/store/learner-waits-for-connected-node.md)
+- [After `disk recover`, a lost index chunk read as zeros if its range was once discarded](bugs/store/lost-chunk-over-discard-reads-zeros.md)
+- [`disk recover` found nothing to recover for a chunk that waited for it](bugs/store/lost-index-chunk-is-unrecoverable.md)
+- [A node that lost a file of index pages filled up during its repair](bugs/store/lost-index-file-fills-node.md)
 - [Repair of lost versions filled a store node](bugs/store/lost-versions-bypass-repair-limit.md)
 - [Merged positions counted as exact during an upgrade](bugs/store/merged-positions-count-as-exact.md)
 - [A migration hid a cut between a host and a store node](bugs/store/migration-hides-host-cut.md)
 - [A replay that exceeds the free space stalls its disk](bugs/store/migration-replay-fills-store.md)
+- [Moves gave a healthy disk's quorum to nodes that its host could not reach](bugs/store/moves-leave-host-without-quorum.md)
+- [With three failure domains, a new node got half of its share](bugs/store/new-node-in-rack-gets-no-share.md)
 - [A rebuild waited for an old agent without saying so](bugs/store/old-agent-with-stopped-disk-blocks-rebuild.md)
 - [The wait for a former replica of release 1396873 named no remedy that worked](bugs/store/old-former-replica-blocks-removal.md)
+- [A stopped disk waited for one absent node after 64 restarts of another](bugs/store/old-stopped-disk-waits-for-one-node.md)
+- [Four faults of the store after a restore remain open](bugs/store/open-faults-after-a-restore.md)
+- [An accepted `disk import --overwrite` overwrote a part of the disk and then failed at 80%](bugs/store/overwrite-import-stops-at-bulk-limit.md)
 - [Unaligned zero ranges behind a waiting replay filled the store nodes](bugs/store/partial-zeroes-bypass-replay-bound.md)
 - [Positions lost by order or merge, and an interrupted import](bugs/store/positions-lost-by-order-or-merge.md)
 - [The promotion of a dead learner stalled a segment with two complete replicas](bugs/store/promotion-of-dead-learner-stalls-segment.md)
+- [A few seconds of read errors excluded files from compaction until a restart](bugs/store/read-errors-stop-compaction.md)
 - [A read waited for a dead node after read errors had ended](bugs/store/read-waits-for-dead-node-after-read-errors.md)
 - [A rebuild ended as healthy without most of its data](bugs/store/rebuild-ends-without-data.md)
 - [A rebuild onto a slow disk kept the whole difference in memory](bugs/store/rebuild-memory-is-unbounded.md)
+- [`disk recover` discarded a connected learner that had the latest writes](bugs/store/recover-discards-learner.md)
 - [A recovery filled full nodes and never ended](bugs/store/recovery-fills-full-nodes.md)
 - [A disk did not recover on full nodes after a loss of power](bugs/store/recovery-on-nodes-without-a-free-file.md)
 - [A recovery's plan marked a disk as incomplete](bugs/store/recovery-plan-changes-import-state.md)
 - [A recovery after a restore reused a generation](bugs/store/recovery-reuses-generation.md)
+- [A drain left small reads at 3 s for good](bugs/store/redundant-reads-collapse-after-drain.md)
 - [A migration stayed in progress while replicas refused its grant](bugs/store/registration-waits-for-unverified-voter.md)
 - [A removal counted the space of nodes that cannot take its replicas](bugs/store/removal-counts-unusable-space.md)
 - [`store remove` waited in a cluster without space](bugs/store/removal-from-full-cluster-hangs.md)
 - [`store remove` waited if no replica fitted on nodes below 82%](bugs/store/removal-without-space-still-waits.md)
+- [A node that returned empty at a new address was replaced as unreachable](bugs/store/replaced-node-at-new-address-is-unreachable.md)
 - [A replayed partial write was merged into a later write](bugs/store/replayed-partial-write-mixes-block.md)
 - [An owner with a stopped disk verifies no replica that joined after the stop](bugs/store/replica-joined-after-disk-stop-stays-unverified.md)
+- [After a restart, compaction took some dead files for full ones](bugs/store/restart-counts-moves-twice.md)
+- [A restart made a node forget that it had lost index pages](bugs/store/restart-forgets-lost-index-pages.md)
 - [A restart made a node forget its missing log files](bugs/store/restart-forgets-missing-blocks.md)
 - [Failed starts erased the evidence of a rollback](bugs/store/restart-loop-hides-rollback.md)
+- [`disk restore` ignored the size of the overlays](bugs/store/restore-of-overlay-fills-store.md)
+- [A start that found a lost commit and resumed a checkpoint let the next start reuse a live file](bugs/store/resumed-checkpoint-frees-live-file.md)
 - [A rolled-back node voted after one second](bugs/store/rolled-back-node-votes.md)
+- [A scan could leave a shared page without an owner](bugs/store/scan-skips-shared-page.md)
 - [A restart during the rebuild after a seal gap destroyed the only intact copy](bugs/store/seal-gap-loses-intact-copy.md)
 - [A peer's read error left a restarted replica unverified](bugs/store/segment-stays-below-three-voters.md)
+- [After a start with a truncated log file, the next start reused another file with live data](bugs/store/short-file-frees-live-file.md)
 - [A short rollback and a lost host lost a completed write](bugs/store/short-rollback-loses-write.md)
+- [One scan left the reads of all hosts at a second](bugs/store/short-scan-slows-all-hosts-for-good.md)
 - [Two short sessions made replicas "unreachable from the disk's host"](bugs/store/short-sessions-report-unreachable-host.md)
+- [A snapshot made a node with a damaged log delete the last intact copy of a block](bugs/store/snapshot-empties-last-intact-copy.md)
+- [A segment whose snapshots held more than its size was rebalanced without end](bugs/store/snapshots-make-moves-endless.md)
 - [A source that is rolled back to before a joint version](bugs/store/source-rolled-back-before-joint-version.md)
 - [A start that was stopped before its guest ran made the disk's positions inexact](bugs/store/stopped-start-loses-exact-positions.md)
 - [`store remove` ignored disks without a record](bugs/store/store-remove-ignores-orphans.md)
@@ -327,6 +494,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A move onto a node that accepted no connection never ended](bugs/store/unreachable-learner-is-never-abandoned.md)
 - [A replica that nothing could reach counted as healthy](bugs/store/unreachable-replica-is-healthy.md)
 - [An unreadable parity page kept a node from starting](bugs/store/unreadable-parity-page-blocks-start.md)
+- [A disk that was never used was not rebuilt while any host was disconnected](bugs/store/unused-disk-waits-for-any-host.md)
 - [A destination that had lost the store during pre-copy got the VM](bugs/store/vm-trapped-on-host-without-store.md)
 - [Overwrites behind a waiting replay filled the store nodes](bugs/store/waiting-replay-fills-store.md)
 - [A wipe during a removal by 58714f6 stalled a disk](bugs/store/wipe-during-old-removal-stalls-disk.md)
@@ -334,6 +502,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 ## bugs/testing
 
 - [Both fleet benchmarks had stopped working](bugs/testing/fleet-benchmark-had-unsigned-segments.md)
+- [CI's libvirt test needed only one pending request](bugs/testing/libvirt-short-form-lacks-full-queues.md)
 - [A mutation reported a snapshot that it had not taken](bugs/testing/mutation-reported-an-untaken-cut.md)
 - [The simulation reported a correct wait as a violation](bugs/testing/simulation-never-abandons-empty-snapshot.md)
 - [The race detector crashed in a test with virtual time](bugs/testing/synctest-crashes-race-detector.md)
@@ -344,19 +513,30 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [After the abort of a restored wave, a host got a second hook beside its first](bugs/waves/aborted-restored-wave-allows-second-hook.md)
 - [Accepted old records resumed an aborted wave](bugs/waves/accepted-records-resume-old-wave.md)
 - [`wave acknowledge` returned a suspect to service](bugs/waves/acknowledge-clears-suspect.md)
+- [`wave acknowledge` did not end the wait for a reboot](bugs/waves/acknowledge-does-not-end-reboot-wait.md)
 - [`wave acknowledge` left a renamed machine released](bugs/waves/acknowledgement-misses-new-name.md)
 - [A handoff at a barrier waits for a leader](bugs/waves/barrier-waits-for-a-leader.md)
 - [`host drain` waited for ever for a host that was confirmed down under an earlier leader](bugs/waves/confirmed-host-blocks-drain-after-failover.md)
+- [The reboot of a controller or store node did not count](bugs/waves/controller-reboot-is-not-counted.md)
 - [A retry ended an operator's cordon](bugs/waves/cordon-forgotten-by-retry.md)
 - [A crash replaced the acknowledgement of a patch](bugs/waves/crash-replaces-acknowledgement.md)
 - [A guest that had crashed halted a wave at each move](bugs/waves/crashed-guest-halts-wave.md)
+- [A wave suspended the rebuild of a dead machine](bugs/waves/dead-machine-is-not-rebuilt.md)
 - [A deferred Hello counted as an absent node](bugs/waves/deferred-hello-halts-wave.md)
+- [The health check skipped the store](bugs/waves/done-host-cannot-reach-store.md)
+- [A drain gave up half a second before its host was safe](bugs/waves/drain-gives-up-before-its-permit.md)
+- [A drain disconnected every VM, and exited with 0](bugs/waves/drain-misses-disconnected-vm.md)
+- [A drain and a wave both exited with 0 after a loss](bugs/waves/drain-misses-lost-vm.md)
+- [`host drain` omitted the requests that its last migrations had delayed](bugs/waves/drain-omits-delayed-requests.md)
 - [`host drain` called an occupied host safe](bugs/waves/drain-reports-occupied-host-safe.md)
 - [A drain waited for a machine that could never be safe](bugs/waves/drain-waits-for-impossible-quorum.md)
 - [Two draining machines of one quorum were safe at once](bugs/waves/draining-hosts-both-safe.md)
 - [A new VM took a wave's reserved memory](bugs/waves/failover-frees-reservation.md)
 - [A failover hid a lost VM from its wave](bugs/waves/failover-hides-lost-vm.md)
+- [A failover made a healthy patched host a suspect](bugs/waves/failover-makes-healthy-host-suspect.md)
 - [A failover to an earlier release dropped a wave's guards](bugs/waves/failover-to-old-leader-drops-wave-guards.md)
+- [A group's budget overflowed the leader's stack](bugs/waves/group-budget-overflows-leader-stack.md)
+- [A halted wave finished by itself, and exited with 0](bugs/waves/halted-wave-exits-with-zero.md)
 - [The patch timeout killed a hook of a paused wave that had also halted](bugs/waves/halted-wave-kills-hook.md)
 - [No command ended the held copy of a deleted VM](bugs/waves/held-copy-of-deleted-vm-blocks-drain.md)
 - [`host remove` ended the release of a drained machine](bugs/waves/host-remove-ends-drain-release.md)
@@ -365,33 +545,47 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`host remove` ended a release while a store node reconnected](bugs/waves/host-remove-ignores-reconnecting-node.md)
 - [`host remove` advised to power off a machine that was off](bugs/waves/host-remove-refused-after-failover.md)
 - [A store node stayed released after its reboot](bugs/waves/hostless-release-outlasts-reboot.md)
+- [The HTML report of a wave that lost a VM was green](bugs/waves/html-report-shows-lost-vm-as-success.md)
+- [A confirmation of restored records forgot a running patch](bugs/waves/k10-confirmation-forgets-patch.md)
+- [A wave over one host had no proof, and did not say so](bugs/waves/k45-wave-succeeds-without-proof.md)
+- [`host confirm-down` accepted a host that still wrote to the store](bugs/waves/k9-confirm-down-of-running-host.md)
 - [A crash during a hook counted as its reboot](bugs/waves/late-reboot-after-crash.md)
 - [A reboot during a hook counted if the leader learned of it late](bugs/waves/late-reboot-flag-defeated.md)
+- [A second wave forgot the open patch of an aborted one](bugs/waves/later-wave-forgets-open-patch.md)
+- [Leads that the tester of waves saw once](bugs/waves/leads-of-the-wave-tester.md)
 - [`store maintenance` accepted a node that was only cut off](bugs/waves/maintenance-accepts-cut-off-store.md)
 - [`store maintenance` skipped its check after a failover](bugs/waves/maintenance-unchecked-after-failover.md)
 - [A new disk was placed on two safe machines](bugs/waves/new-disk-on-safe-machines.md)
 - [A new host name ended the wait for an acknowledgement](bugs/waves/new-host-name-ends-acknowledgement-wait.md)
 - [A wave without reboots erased a drain's release](bugs/waves/no-reboot-wave-ends-release.md)
+- [A finished wave kept a notice](bugs/waves/notice-outlives-wave.md)
 - [The machines of two controllers of 58714f6 were both safe to reboot](bugs/waves/old-controllers-both-safe.md)
 - [An old leader ignored a wave's stages and late reboots](bugs/waves/old-leader-ignores-wave-guards.md)
 - [A wave patched two machines of a quorum of old store nodes](bugs/waves/old-store-nodes-both-safe.md)
+- [A wave exited with 0 although its proof had left a VM paused](bugs/waves/paused-vm-does-not-fail-wave.md)
 - [The patch timeout killed a hook of a paused wave](bugs/waves/paused-wave-kills-hook.md)
 - [A deleted VM emptied a host's probe](bugs/waves/probe-skipped-for-deleted-vm.md)
 - [Two cordoned machines of one quorum were safe at once](bugs/waves/queued-hosts-both-safe.md)
+- [`vm reboot` stopped a VM that no host could start](bugs/waves/reboot-is-not-refused-without-host.md)
+- [`vm reboot` during a wave lost the VM](bugs/waves/rebooted-vm-loses-reservation.md)
 - [`disk recover` put a quorum on nodes that were safe to stop](bugs/waves/recovery-uses-released-machines.md)
 - [A reinstalled machine had no quorum check](bugs/waves/reinstalled-machine-defeats-quorum-check.md)
 - [A host with large labels was refused during its hook](bugs/waves/release-mark-exceeds-hello-limit.md)
+- [A wave waited for good for the proof of a removed host](bugs/waves/removed-host-blocks-wave.md)
 - [A machine took VMs during its patch, under a reused name or after the removal of its own](bugs/waves/removed-name-ends-patch-guard.md)
 - [A machine that was renamed during its hook could be uncordoned, or get a second hook](bugs/waves/renamed-machine-is-uncordoned-during-hook.md)
 - [A machine that was renamed during its hook no longer counted as released](bugs/waves/renamed-machine-loses-release.md)
+- [A suspect host stayed cordoned after a good patch](bugs/waves/repatched-host-stays-cordoned.md)
 - [A repeated claim took further hosts](bugs/waves/repeated-claim-takes-more-hosts.md)
 - [After a restore from before a wave, a host got a VM while its hook ran](bugs/waves/restore-forgets-later-wave.md)
 - [A restore cordoned hosts that no wave had reported safe](bugs/waves/restore-releases-hosts-that-were-never-safe.md)
 - [After a restore, a second machine of a quorum was safe while the agent of the first was down](bugs/waves/restore-with-absent-agent-releases-second-machine.md)
 - [A restored confirmation called an occupied host safe](bugs/waves/restored-confirmation-calls-host-safe.md)
 - [After a restore, a reboot during a hook allowed VMs or a second hook](bugs/waves/restored-mark-ends-at-first-reboot.md)
+- [A store node with a permit was called "in maintenance"](bugs/waves/restored-store-permit-is-hidden.md)
 - [A restored wave listed an occupied host as safe](bugs/waves/restored-wave-lists-occupied-host-safe.md)
 - [A wave waited for a controller that had been removed](bugs/waves/retired-controller-fails-wave.md)
+- [A retry deadlocked a wave over shared machines](bugs/waves/retry-fails-healthy-host.md)
 - [A retry ran the hook of a removed host](bugs/waves/retry-runs-hook-for-removed-host.md)
 - [A rollout ignored the crash of a host of an earlier wave](bugs/waves/rollout-ignores-crashed-host.md)
 - [A host was safe before its VMMs had exited](bugs/waves/safe-before-vmm-exit.md)
@@ -405,10 +599,15 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A wave over a store node kept an upgrade from ending](bugs/waves/store-wave-leaves-phantom-host.md)
 - [A machine's new host took VMs before the patch's reboot](bugs/waves/successor-forgets-ordered-reboot.md)
 - [Surveys stalled a large wave](bugs/waves/surveys-stall-a-large-wave.md)
+- [Two notice hooks of one group ran at once](bugs/waves/two-notice-hooks-in-one-group.md)
+- [A wave took every patched host out of service, and exited with 0](bugs/waves/unapproved-host-is-done.md)
+- [`host uncordon` exited with 0 for a host that needed an approval](bugs/waves/uncordon-leaves-host-cordoned.md)
+- [After an uncordon, every VM became a canary](bugs/waves/uncordon-makes-every-vm-a-canary.md)
 - [An unreported stall escaped the I/O stall budget](bugs/waves/unreported-stall-escapes-budget.md)
 - [Slow storage counted against the migration of a VM without a baseline](bugs/waves/vm-without-baseline-is-charged-for-slow-storage.md)
 - [A wave accepted a store node without its file system](bugs/waves/wave-accepts-store-without-mount.md)
 - [`wave plan` is inexact](bugs/waves/wave-plan-is-inexact.md)
+- [`wave plan` missed a plain libvirt domain](bugs/waves/wave-plan-misses-foreign-domain.md)
 - [A disconnected host was listed as safe](bugs/waves/withdrawn-host-listed-safe.md)
 
 ## decisions
@@ -419,6 +618,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [How the benchmark injects faults and judges them](decisions/benchmark-faults.md)
 - [Making the benchmark measure and judge the product](decisions/benchmark-fidelity.md)
 - [What the benchmark-only code was worth](decisions/benchmark-honesty.md)
+- [The leader's work per step is bounded](decisions/bounded-leader-work.md)
 - [Cells](decisions/cells.md)
 - [Compatibility, and VMMs that are refused](decisions/compatibility.md)
 - [Completion forwarding](decisions/completion-forwarding.md)
@@ -472,6 +672,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Overlap order and sub-block writes](decisions/overlap-order.md)
 - [One pacer per host](decisions/pacer.md)
 - [An index in pages on the disk](decisions/paged-index.md)
+- [A panic ends the term, and not the process](decisions/panic-ends-the-term.md)
 - [Getting CPU time for a pause](decisions/pause-priority.md)
 - [Placement by compatibility](decisions/placement-by-compatibility.md)
 - [A host's positions outlive its VM](decisions/positions-across-a-stop.md)
@@ -483,6 +684,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Adopting a QEMU that has missed the disconnect](decisions/qemu-reconnect.md)
 - [Who stops a QEMU guest](decisions/qemu-switchover.md)
 - [A helper process throttles QEMU's vCPUs](decisions/qemu-throttle.md)
+- [A budget for extra read payloads](decisions/read-budget.md)
 - [How many replicas a read asks](decisions/read-quorum.md)
 - [Reboot permits, approval and revocation](decisions/reboot-permits.md)
 - [Reconnecting to overloaded controllers](decisions/reconnect-backoff.md)
@@ -491,15 +693,20 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Repair on a 30 TB node](decisions/repair-at-scale.md)
 - [Resending carried writes, or asking which have landed](decisions/replay-or-ask.md)
 - [The controller's side of changing a segment's members](decisions/replica-groups.md)
+- [A restored record's disk list is a guess](decisions/restored-disk-lists.md)
 - [Who uses a disk after a restore](decisions/restored-grants.md)
 - [The retired member as a source of a rebuild](decisions/retired-source.md)
 - [Revoking certificates](decisions/revocation.md)
+- [The disks' fences decide whether a saved image is current](decisions/saved-image-fences.md)
 - [Sessions for stopped disks, and a reserve for recovery](decisions/sessions-and-recovery-reserve.md)
 - [Shared replica groups, copysets and rebalancing](decisions/shared-groups.md)
 - [Simulating changes of membership](decisions/simulated-membership.md)
 - [One simulation of the whole system](decisions/simulation.md)
 - [Reads over slow storage](decisions/slow-reads.md)
+- [Manifests of snapshots](decisions/snapshot-manifests.md)
 - [Snapshots as layers of the index](decisions/snapshots.md)
+- [One socket holder for each libvirt domain](decisions/socket-holder.md)
+- [Stop records](decisions/stop-records.md)
 - [The log against Pebble](decisions/storage-engine.md)
 - [Queues of the store daemon](decisions/store-daemon.md)
 - [Learners on the store nodes](decisions/store-learners.md)
@@ -521,6 +728,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The vhost-user back end](decisions/vhost-user-backend.md)
 - [Confining a VMM](decisions/vmm-confinement.md)
 - [Which delays count against a wave](decisions/wave-delays.md)
+- [The result of a wave](decisions/wave-result.md)
 - [A wave is a drain with a policy](decisions/wave-scheduler.md)
 - [A wave widens in stages](decisions/wave-stages.md)
 - [Witnessed records](decisions/witnessed-records.md)
@@ -552,6 +760,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The benchmark across machines](measurements/benchmark-machines.md)
 - [What became of the known issues of release e5a5bb6](measurements/closed-known-issues.md)
 - [Flat memory over a long wave](measurements/controller-memory.md)
+- [What the fixes of release 0.5.0 cost](measurements/cost-of-the-0.5.0-fixes.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [What the fixes of release 0.3.0 cost](measurements/costs-of-0.3.0.md)
 - [The first steps for line rate and storms](measurements/first-speed-steps.md)

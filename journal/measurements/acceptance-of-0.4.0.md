@@ -34,7 +34,7 @@ Each Speed line names the entry with its profile, its roofline and the attempts.
 | libvirt, Speed 5 | Gap p99 under 100 ms | 120 and 104, two runs, mostly the emulator's translation | [The gap](libvirt-gap.md) |
 | Disks, Speed 7 | A clone at 1 GiB/s | 0.64 | [Snapshots](../decisions/snapshots.md) |
 | Audit, Must 2 | Ten new seeds, `tools/audit/run` and the upgrade pass | 9 of 10 seeds, and 21 of 22 stages: after three faults at once a disk waited for `store abandon`, which those tools do not give. One of two upgrade seeds stalled for 6.3 s on an overloaded machine, and passed on tmpfs | [The audit](promise-audit.md) |
-| Audit, Must 5 | Each open bug has an expected-failure test | 15 have one. Six [known issues](../../docs/known-issues.md#without-a-test) depend on timing or on load, and have none | |
+| Audit, Must 5 | Each open bug has an expected-failure test | 15 have one. Six known issues depend on timing or on load, and have none | |
 
 Two things that were to be built were not: a cheaper request at light load, and one fence frame per store node. [Work order](../decisions/work-order.md) has the attempts and the reason.
 

@@ -10,7 +10,7 @@ import (
 )
 
 // Release is the number of this release, and the first heading of CHANGELOG.md.
-const Release = "0.4.0"
+const Release = "0.5.0"
 
 // GetProgram returns the release and, for a build from git, the commit's time and id,
 // as in "v0.4.0+20270110055458.1f105c2ddc41". Later commits sort higher.

@@ -4,12 +4,12 @@ package knownissue
 import "testing"
 
 // ExpectFailure ends a test that has run the fault of an open, deterministic bug. issue is
-// the bug's name in docs/known-issues.md, and violation is the broken promise that
+// the bug's name in README.md, and violation is the broken promise that
 // the test observed. A nil violation fails the test, so that a fix must assert its result.
 func ExpectFailure(t testing.TB, issue string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("known issue %s is gone: assert the promise, and remove the issue from docs/known-issues.md", issue)
+		t.Fatalf("known issue %s is gone: assert the promise, and remove the issue from README.md", issue)
 	}
 	t.Skipf("expected failure, known issue %s: %v", issue, violation)
 }

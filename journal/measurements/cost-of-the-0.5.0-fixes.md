@@ -1,0 +1,20 @@
+# What the fixes of release 0.5.0 cost
+
+Each bug's entry has its own cost. These are the ones that a user can notice. Only the first was benchmarked against 49cfade5; the others are counts of waits and writes, from the code and its tests.
+
+| Fix | Cost |
+|---|---|
+| [The read budget](../decisions/read-budget.md) | A longer tail on storage that is slow at random, because fewer reads are hedged. That entry has the figures. |
+| [Disk lists after a restore](../decisions/restored-disk-lists.md) | A VM keeps its first disk for life. After a restore, a grant or deletion of another disk also waits for the first disk's survey. |
+| [Snapshot manifests](../decisions/snapshot-manifests.md) | One more sync and report per `snapshot create`. A lying store node can close the records until it is revoked. |
+| [Saved images](../decisions/saved-image-fences.md) | Each `virsh start` of a VM that has run waits for one survey of its disks, which needs a quorum of each. Two syncs at each end of a domain. |
+| [The socket holder](../decisions/socket-holder.md) | One process of 2.5 MB per domain. After an agent's outage of over 1 s, disks resume 1 s after its return. |
+| [Stop records](../decisions/stop-records.md) | A controller's stop takes up to 2 s more beside a silent peer. |
+| [Bounded work of the leader](../decisions/bounded-leader-work.md) | A limit of 1,000,000 snapshots. Waiting VMs and disks are polled later in a large fleet, and `HELD` lags. |
+| Reboot permits that outlast a restore | One round trip before a host is safe, and one more write per change of a permit. |
+| Proof of every patch | One migration and one health period more for a wave over one host. |
+| Evidence for a replica's health | `store maintenance` waits up to 14 s, and a move of an idle guest's replica up to 10 s. |
+| The repair of short logs | A store node's first start reads its whole index. |
+| `host confirm-down` asks the store | Up to 7.5 s beside a silent connection. |
+
+The new formats are `controller_records` 5, `store_log` 6 and `store_metadata` 5.
