@@ -160,9 +160,12 @@ func (c *Core) advanceStop(v *vm) {
 		return
 	}
 	if request.DeleteVm {
-		if c.queueUnrecordedUsers(v); c.waitForGrants(v, c.releaseUsedVariablesDisk(v)) {
+		disks := v.disks
+		if c.waitForGrants(v, c.releaseUsedVariablesDisk(v)) {
 			return
 		}
+		// v may be one of the users, so queueing them before the wait would repeat this reconciliation without end.
+		c.queueUnrecordedUsers(disks)
 	}
 	v.edit().Stop, v.edit().IsLost, v.edit().Reason = nil, false, ""
 	if request.DeleteDisks {

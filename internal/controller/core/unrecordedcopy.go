@@ -93,9 +93,9 @@ func (c *Core) areCopiesRecorded(v *vm) bool {
 	})
 }
 
-// queueUnrecordedUsers repeats the adoptions that the record of v may have prevented.
-func (c *Core) queueUnrecordedUsers(v *vm) {
-	for _, d := range v.disks {
+// queueUnrecordedUsers repeats the adoptions that the VM of disks may have prevented.
+func (c *Core) queueUnrecordedUsers(disks []*disk) {
+	for _, d := range disks {
 		for _, vmID := range c.unknownVMsByDisk[d.Id] {
 			if user := cmp.Or(c.vms[vmID], c.unknownVMs[vmID]); user != nil {
 				c.vmQueue.Push(user)

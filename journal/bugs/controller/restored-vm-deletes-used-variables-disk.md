@@ -4,6 +4,6 @@
 
 **Cause.** A disk of variables was deleted without a survey's permit, since no other VM could have it.
 
-**Fix.** It needs that permit. If another VM may use it, it stays under an ordinary name.
+**Fix.** It needs that permit. If another VM may use it, it stays under an ordinary name. The first version queued the disks' other users before it waited for the permit, and the VM could be one of them: the leader looped in 2 of 20,000 seeds, 101632 and 119835.
 
 **Test.** `TestDeletionOfARestoredVMKeepsAVariablesDiskThatAnotherUses`.
