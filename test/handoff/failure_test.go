@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/fault"
+	"drainless/internal/testing/knownissue"
 )
 
 func TestFrozenDestinationCausesRollback(t *testing.T) {
@@ -84,4 +86,23 @@ func TestWronglyConfirmedHostIsFencedAndStopsItsVM(t *testing.T) {
 	c.RequireProgress()
 	require.Equal(t, "host-1", c.GetVM(clustertest.VMName).Host)
 	require.Positive(t, c.FinishAndCheck().RejectedWriteCount)
+}
+
+func TestFrozenHostIsNotConfirmedDown(t *testing.T) {
+	c := clustertest.StartLoaded(t, cluster.Config{})
+	require.NoError(t, c.GetNode("host-0").Signal(syscall.SIGSTOP))
+	defer func() { assert.NoError(t, c.GetNode("host-0").Signal(syscall.SIGCONT)) }()
+	c.WaitUntil("host-0 is disconnected", func() bool { return !c.GetVM(clustertest.VMName).IsHostConnected })
+	var violation error
+	if _, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"}); err == nil {
+		_, err = c.Operator.StartVm(c.Context, &apiv1.StartVmRequest{Name: clustertest.VMName, Host: "host-1", Wait: true})
+		require.NoError(t, err)
+		pids, err := c.ListGuestPIDs()
+		require.NoError(t, err)
+		if len(pids) > 1 {
+			violation = fmt.Errorf("the VM runs in the processes %v", pids)
+		}
+	}
+	// The confirmation is refused if a store node reads one of the agent's last requests late.
+	knownissue.ExpectIntermittentFailure(t, "frozen-host-is-confirmed-down", violation)
 }

@@ -354,3 +354,25 @@ func TestAgeOfANodesProcessDatesItsReboot(t *testing.T) {
 		require.Equal(t, isReboot, c.GetWave().DoneCount == 1, "age %s: %v", processAge, c.ListWaveHosts())
 	}
 }
+
+func TestPlainAcknowledgementAfterAnAbandonedHookKeepsTheWaitForAReboot(t *testing.T) {
+	for name, endHook := range map[string]func(c *coretest.Cluster, claimID uint64){
+		"an operator reports its end": func(c *coretest.Cluster, _ uint64) { c.AcknowledgePatch("host-0") },
+		"its runner returns":          func(c *coretest.Cluster, claimID uint64) { c.EndHook(claimID, "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, 1, 2, 3)
+			claimID := c.StartHook()
+			c.Sleep(15 * time.Second)
+			endHook(c, claimID)
+			for range 2 {
+				coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).AcknowledgePatch), &apiv1.AcknowledgePatchRequest{Names: []string{"host-0"}}, codes.FailedPrecondition, "--no-reboot")
+				c.RestartController(0)
+				c.Sleep(5 * time.Second)
+			}
+			require.True(t, c.GetHost("host-0").IsCordoned)
+			c.Hosts[0].Reboot(0)
+			require.EqualValues(t, 1, c.WaitForWave(coretest.WaveFinished).DoneCount)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/testing/knownissue"
 )
 
 // A leader serves restored records only once an operator has confirmed that no patch runs. The permits that they or the agents have stay open even so.
@@ -141,4 +143,28 @@ func TestPermitOfAStoreNodeWithoutAHostIsShownAfterARestore(t *testing.T) {
 	coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"), codes.FailedPrecondition, remedy)
 	coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"store-2"}, Force: true})
 	coretest.MustCall(c, (*core.Core).SetStoreMaintenance, coretest.NewMaintenanceRequest("store-1"))
+}
+
+func TestRestoreKeepsThePermitOfAMachineWithoutAnAgent(t *testing.T) {
+	c := coretest.NewSharedCluster(t, 1, 2, 3)
+	c.Stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
+	c.DisconnectStore(c.Stores[2])
+	c.Sleep(time.Second)
+	c.CreateVM("vm", "host-0")
+	backup := c.TakeMarkedBackup()
+	c.StartWave(coretest.NewHookPolicy(1), "store-2")
+	c.WaitForPhase(coretest.HostSafe)
+	c.DrainHosts(1, "host-1")
+	c.Sleep(10 * time.Second)
+	require.NotContains(t, c.ListSafeHosts(), "host-1", "store-2 counts as down")
+
+	c.RestoreEtcd(backup)
+	c.Sleep(10 * time.Second)
+	c.DrainHosts(1, "host-1")
+	c.Sleep(10 * time.Second)
+	var violation error
+	if c.GetHost("host-1").IsSafeToReboot {
+		violation = errors.New("the machines of store-1 and store-2 may both reboot")
+	}
+	knownissue.ExpectFailure(t, "restore-forgets-permit-without-agent", violation)
 }

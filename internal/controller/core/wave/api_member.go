@@ -153,9 +153,13 @@ func (h *Host) hasEndedHook() bool {
 
 func (s *Scheduler) applyAcknowledgement(h *Host, request *apiv1.AcknowledgePatchRequest) {
 	failure, nowUnixNs := request.Failure, s.clock.Now().UnixNano()
+	isRebootCancelled := request.IsRebootCancelled || s.repeatsAcknowledgement(h, request)
+	// An operator who is told to acknowledge an abandoned hook may do so late or twice, which hasEndedHook must not take for --no-reboot.
+	if member := s.findPatchingMember(h); member != nil && (request.ClaimId == 0 || h.IsHookAbandoned()) {
+		member.edit().ClaimId = 0
+	}
 	h.Apply(machine.PatchEnded{
-		BootID: h.BootId, UnixNs: nowUnixNs, IsConnected: h.IsConnected(), HasFailed: failure != "",
-		IsRebootCancelled: request.IsRebootCancelled || s.repeatsAcknowledgement(h, request),
+		BootID: h.BootId, UnixNs: nowUnixNs, IsConnected: h.IsConnected(), HasFailed: failure != "", IsRebootCancelled: isRebootCancelled,
 		// An operator who reports the success of an abandoned hook states only that it has ended.
 		MayHaveOrderedReboot: request.MayHaveOrderedReboot || request.ClaimId == 0 && h.IsHookAbandoned() && failure == "",
 	})

@@ -2,6 +2,7 @@ package wave
 
 import (
 	"slices"
+	"time"
 
 	apiv1 "drainless/api/v1"
 )
@@ -61,7 +62,11 @@ func (s *Scheduler) OnVMReconciled(v *VM) {
 	if stallReason == "" && v.isStallHandled {
 		s.RequeueUnplacedVMs() // A drain may use its host again.
 	}
-	v.hasWorked = v.hasWorked || stallReason == "" && v.GetOwnerReport() != nil
+	if stallReason != "" {
+		v.workStart, v.hasStalled = time.Time{}, true
+	} else if v.workStart.IsZero() && v.GetOwnerReport() != nil {
+		v.workStart = s.clock.Now()
+	}
 	v.isStallHandled = stallReason != "" && v.GetShownState() != apiv1.VmState_VM_STATE_CRASHED
 	s.updateGuestCrash(v)
 }

@@ -34,7 +34,11 @@ func (s *Scheduler) waitForFinalProof(w *Wave) bool {
 	}
 	members := patch.unproven.Values()
 	for _, member := range members {
-		if !member.proofStart.IsZero() || member.host.incomingSlotCount > 0 {
+		if !member.proofStart.IsZero() {
+			patch.finalProofStart = s.clock.Now() // If this VM leaves, the next one has the whole timeout.
+			return true
+		}
+		if member.host.incomingSlotCount > 0 {
 			return true
 		}
 	}

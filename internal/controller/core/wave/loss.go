@@ -22,7 +22,7 @@ const (
 	minArrivalPeriod = time.Minute
 	// maxSilence is how long a patched host may be disconnected before it counts as crashed. It covers an agent restart.
 	maxSilence = 30 * time.Second
-	// crashReportTimeout is how long a guest that had crashed must be reported without a crash to count as working.
+	// crashReportTimeout is how long a guest that had crashed or stalled must be reported without that to count as working.
 	crashReportTimeout = 10 * time.Second
 )
 
@@ -154,13 +154,18 @@ func (s *Scheduler) onVMStalled(v *VM, reason string) {
 	}
 	for _, w := range s.listOpenPatchWaves() {
 		hasJustMoved, isPatched := s.hasJustMoved(w, v, s.clock.Now()), h.isPatchedBy(w)
-		// A new leader cannot date a stall, and one from before the wave must not halt the evacuation of its host.
-		if hasJustMoved || isPatched || v.hasWorked && w.hasTouched(h) {
+		// A stall from before the wave must not halt the evacuation of its host.
+		if hasJustMoved || isPatched || s.isStallNew(v) && w.hasTouched(h) {
 			w.recordStall(v)
 			s.haltOnVMFailure(w, h, hasJustMoved || isPatched && !h.Maintenance.GetIsProven(),
 				fmt.Sprintf("VM %s has stalled on %s: %s", v.Spec.Name, h.Name, text.TruncateReason(reason)))
 		}
 	}
+}
+
+// isStallNew is false for a stall that a new leader cannot date, and for one that a restarted agent has only found again.
+func (s *Scheduler) isStallNew(v *VM) bool {
+	return !v.workStart.IsZero() && (!v.hasStalled || s.clock.Now().Sub(v.workStart) >= crashReportTimeout)
 }
 
 func (w *Wave) recordStall(v *VM) {

@@ -61,7 +61,7 @@ type patchState struct {
 	nextCheckTime, nextAdmissionTime time.Time
 	// idleStart is since when no queued host could be admitted with nothing else in progress, or zero.
 	idleStart time.Time
-	// finalProofStart is since when waitForFinalProof has waited, or zero.
+	// finalProofStart is since when waitForFinalProof has waited without a running proof, or zero.
 	finalProofStart time.Time
 	// finalProofVM is the VM that is about to return for that proof, and finalProofBlocker is set if none has in time. Both may be nil.
 	finalProofVM      *VM

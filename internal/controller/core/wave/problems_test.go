@@ -422,3 +422,51 @@ func TestRebootOfAVMDoesNotHideTheCrashOfItsHost(t *testing.T) {
 	coretest.MustCall(c, (*core.Core).StopVM, &apiv1.StopVmRequest{Name: "vm", Restart: true, Force: true})
 	requireProblem(t, c.WaitForWave(coretest.WaveHalted).Problems, "VMs lost: 1 (vm)")
 }
+
+func TestWaveThatIsRetriedAfterItsStallTimeoutGetsItsProof(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	policy := coretest.NewHookPolicy(1)
+	policy.StallTimeoutNs = int64(10 * time.Second)
+	c.StartWave(policy, "host-0")
+	c.WaitForPhase(coretest.HostSafe)
+	c.ReportFailedPatch()
+	c.WaitForWave(coretest.WaveFinished)
+	c.Sleep(time.Minute)
+	c.ControlWave(apiv1.WaveAction_WAVE_ACTION_RETRY)
+	wave := c.RebootClaimedHosts(time.Second, nil)
+	require.Empty(t, wave.Problems)
+	require.False(t, wave.IsUnproven)
+}
+
+func TestFinalProofThatOutlastsTheStallTimeoutCanBeRepeated(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	policy := coretest.NewHookPolicy(1)
+	policy.SkipsReboot, policy.StallTimeoutNs, policy.HealthPeriodNs = true, int64(10*time.Second), int64(20*time.Second)
+	c.StartWave(policy, "host-0")
+	c.AcknowledgePatch(c.WaitForPhase(coretest.HostSafe).Name)
+	c.WaitUntil("the VM has returned", func() bool { return c.GetWave().Drain.CompletedCount == 2 })
+	c.Sleep(15 * time.Second)
+	coretest.MustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Wait: true})
+	wave := c.WaitForWave(coretest.WaveFinished)
+	require.Empty(t, wave.Problems)
+	require.False(t, wave.IsUnproven)
+}
+
+func TestStallFromBeforeAWaveHaltsItOnlyAfterARecovery(t *testing.T) {
+	for recoveryDuration, expectedState := range map[time.Duration]apiv1.WaveState{time.Second: apiv1.WaveState_WAVE_STATE_RUNNING, 15 * time.Second: coretest.WaveHalted} {
+		c := coretest.NewCluster(t, 1, 2, 3)
+		c.CreateVM("vm", "host-0")
+		c.SetTransferTime(time.Minute)
+		fault := &nodepb.CopyReport{NetworkFault: "no carrier"}
+		reportCondition(c, "vm", fault)
+		c.StartWave(coretest.NewHookPolicy(1), "host-0")
+		c.Sleep(time.Second)
+		// A restarted agent reports the VM before it has found the fault again.
+		reportCondition(c, "vm", &nodepb.CopyReport{})
+		c.Sleep(recoveryDuration)
+		reportCondition(c, "vm", fault)
+		require.Equal(t, expectedState, c.GetWave().State, "after %s", recoveryDuration)
+	}
+}

@@ -37,8 +37,10 @@ type VM struct {
 	isLimited bool
 	// isStallHandled is set from the first reconciliation of a stall until its end.
 	isStallHandled bool
-	// hasWorked is set once its owner has reported it without a stall in this term.
-	hasWorked bool
+	// workStart is since when its owner has reported it without a stall in this term, or zero.
+	workStart time.Time
+	// hasStalled is set from its first stall in this term.
+	hasStalled bool
 	// isRebooting is set from the request of a reboot until the end of its start.
 	isRebooting bool
 }

@@ -134,7 +134,9 @@ func (s *Scheduler) setWave(h *Host, w *Wave) {
 	h.Edit().WaveId, h.startedCount = 0, 0
 	if w != nil {
 		h.Edit().WaveId, w.edit().Drain.EndUnixNs, w.hasReservations = w.Id, 0, false
-		w.edit().Drain.Unresolved = nil
+		if w.edit().Drain.Unresolved = nil; w.patch != nil {
+			w.patch.finalProofStart = time.Time{}
+		}
 		w.hosts.Set(h.Name, h)
 	}
 	s.QueueHostAndVMs(h)
