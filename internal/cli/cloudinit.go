@@ -100,7 +100,7 @@ func readCloudInitFile(path string) ([]byte, error) {
 var (
 	cloudConfigPattern = regexp.MustCompile(`(?m)^#cloud-config[ \t\r]*$`)
 	// otherFormatPattern matches the start of a script, a template or a MIME message, which may contain a cloud config.
-	otherFormatPattern = regexp.MustCompile(`(?i)\A\s*(#!|## *template|#(include|cloud-boothook|cloud-config-|part-handler)|[\w-]+: .*(\n.*){0,20}mime-version:|mime-version:|content-type:)`)
+	otherFormatPattern = regexp.MustCompile(`(?i)\A\s*(#!|## *template|#(include|cloud-boothook|cloud-config-|part-handler)|([\w-]+:|from) .*(\n.*){0,20}mime-version:|mime-version:|content-type:)`)
 )
 
 // checkCloudInitFile refuses a file that cloud-init would ignore. User data in any other format is for the guest to interpret.

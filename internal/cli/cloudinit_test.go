@@ -49,7 +49,8 @@ func TestFileThatCloudInitWouldIgnoreIsRefused(t *testing.T) {
 	for contents, expectedError := range map[string]string{
 		config: "", "\n" + config: "", "": "", `{"ignition": {}}`: "",
 		"#!/bin/sh\ncat <<E\n" + config + "E\n": "", "## template: jinja\n" + config + "{% if a %}\n": "",
-		"From: a\nMIME-Version: 1.0\n\n" + config: "",
+		"From nobody Sun Jan 10 12:00:00 2027\nContent-Type: multipart/mixed\nMIME-Version: 1.0\n\n" + config: "",
+		"From: a\nMIME-Version: 1.0\n\n" + config:                                                             "",
 		"---\n" + config:                                 "on line 2",
 		"```yaml\n" + config + "```\n":                   "on line 2",
 		strings.ReplaceAll(config, "  ", "\t"):           "tab",

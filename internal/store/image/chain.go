@@ -18,6 +18,9 @@ const (
 	maxChainPathBytes = 3072
 )
 
+// maxLinkCount is the kernel's limit on the symbolic links of one path.
+const maxLinkCount = 40
+
 // resolveDirectory returns the absolute directory of path without symbolic links, from which the kernel resolves "..".
 func resolveDirectory(path string) (string, error) {
 	// Every function of filepath that cleans a path would remove a ".." after a link.
@@ -32,19 +35,46 @@ func resolveDirectory(path string) (string, error) {
 	return filepath.EvalSymlinks(directory)
 }
 
-// followLinks returns the export to which the image or manifest of b is a symbolic link, or b. Such a link,
-// like "latest", may later name another export, and the base's path is relative to the real file.
+// followLinks returns the export to which the image or manifest of b is a symbolic link, or b. Such a link, like
+// "latest", may later name another export. But a link may also keep a moved file in its chain, so
+// the result is the last target that has its image and its base if an earlier one has.
 func (b *Backup) followLinks() *Backup {
-	for _, suffix := range []string{ManifestSuffix, ""} {
-		if _, err := os.Readlink(b.Path + suffix); err != nil {
-			continue
-		}
-		path, _ := filepath.EvalSymlinks(b.Path + suffix) // LoadBackup fails for a dangling link.
-		if target, err := LoadBackup(strings.TrimSuffix(path, suffix)); err == nil && target.DiskID == b.DiskID && target.isEqual(b.Identity) {
-			return target
+	result := b
+	for _, suffix := range []string{"", ManifestSuffix} {
+		path := b.Path + suffix
+		for range maxLinkCount {
+			targetPath, err := os.Readlink(path)
+			if err != nil {
+				break
+			}
+			if directory, _ := filepath.Split(path); !filepath.IsAbs(targetPath) {
+				targetPath = directory + targetPath
+			}
+			path = targetPath
+			if target, err := LoadBackup(strings.TrimSuffix(path, suffix)); err == nil && target.canReplace(result) {
+				result = target
+			}
 		}
 	}
-	return b
+	return result
+}
+
+// canReplace reports whether b is the same export as other, and lacks no file that other has.
+func (b *Backup) canReplace(other *Backup) bool {
+	return b.DiskID == other.DiskID && b.isEqual(other.Identity) && (b.hasImage() || !other.hasImage()) && (b.hasBase() || !other.hasBase())
+}
+
+func (b *Backup) hasImage() bool {
+	_, err := os.Stat(b.Path)
+	return err == nil
+}
+
+func (b *Backup) hasBase() bool {
+	if b.Base == nil {
+		return false
+	}
+	_, err := b.loadBase()
+	return err == nil
 }
 
 func (i Identity) isEqual(other Identity) bool {

@@ -87,3 +87,31 @@ func TestOverlayNamesTheTargetOfALinkToItsBase(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, chain, 3)
 }
+
+func TestLinkIsNotFollowedAwayFromTheImageOrTheBase(t *testing.T) {
+	for name, targets := range map[string]map[string]string{
+		"an overlay on another volume": {"second": "cold/second", "second.json": "cold/second.json"},
+		"a directory of manifests":     {"full.json": "manifests/full.json", "second.json": "manifests/second.json"},
+		"a content store":              {"second": "objects/1", "second.json": "objects/2.json"},
+	} {
+		t.Chdir(t.TempDir())
+		require.NoError(t, saveManifest(t, "full", "", "1"))
+		require.NoError(t, saveManifest(t, "second", "full", "2"))
+		for _, path := range []string{"full", "second", "third"} {
+			require.NoError(t, os.WriteFile(path, nil, 0o600))
+		}
+		for path, target := range targets {
+			require.NoError(t, os.MkdirAll(filepath.Dir(target), 0o700))
+			require.NoError(t, os.Rename(path, target))
+			require.NoError(t, os.Symlink(target, path))
+		}
+		require.NoError(t, os.Symlink("second", "latest"))
+		require.NoError(t, os.Symlink("second.json", "latest.json"))
+		for _, basePath := range []string{"second", "latest"} {
+			require.NoError(t, saveManifest(t, "third", basePath, "3"), name)
+			chain, err := LoadChain("third")
+			require.NoError(t, err, name)
+			require.Equal(t, "second", chain[2].Base.Path, name)
+		}
+	}
+}

@@ -19,6 +19,9 @@ const regionBytes = qcow2EntriesPerTable * blockBytes
 type dataMap struct {
 	mutex sync.Mutex
 	bits  []byte
+	// baseBits alone decides which zeros an overlay has, so that its checksum does not depend on
+	// the order of the ranges. It is nil if the base has no map, and the overlay then has them all.
+	baseBits []byte
 }
 
 func countMapBytes(sizeBytes int64) int64 { return intmath.DivideRoundingUp(sizeBytes, 8*regionBytes) }
@@ -35,18 +38,18 @@ func (m *dataMap) addData(offset, length int64) {
 	}
 }
 
-// addZeros takes a range within one region, and reports whether that region may have had data.
+// addZeros takes a range within one region, and reports whether the base may have data in that region.
 func (m *dataMap) addZeros(offset, length int64) (mayHaveData bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	index, mask := offset/regionBytes/8, byte(1)<<(offset/regionBytes%8)
-	if mayHaveData = m.bits[index]&mask != 0; length == regionBytes {
+	if length == regionBytes {
 		m.bits[index] &^= mask
 	}
-	return mayHaveData
+	return m.baseBits == nil || m.baseBits[index]&mask != 0
 }
 
-// omitKnownZeros records each range, and passes it to write unless it has zeros where the map has no data.
+// omitKnownZeros records each range, and passes it to write unless it has zeros where the base has no data.
 func (m *dataMap) omitKnownZeros(write rangeWriter) rangeWriter {
 	return func(offset, length int64, data []byte) error {
 		if data != nil {
@@ -83,6 +86,7 @@ func (m *dataMap) loadBase(encoded []byte, baseBytes int64) error {
 		err = fmt.Errorf("it has %d bytes, expected %d", len(bits), expectedBytes)
 	}
 	copy(m.bits, bits)
+	m.baseBits = bytes.Clone(m.bits)
 	return err
 }
 

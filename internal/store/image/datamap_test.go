@@ -76,3 +76,26 @@ func TestDamagedDataMapIsRefused(t *testing.T) {
 	}
 	require.Error(t, newDataMap(2*sizeBytes).loadBase(base.encode(), 2*sizeBytes))
 }
+
+// The ranges decide the checksum, by which later overlays identify their base.
+func TestOverlayDoesNotDependOnTheOrderOfRanges(t *testing.T) {
+	const sizeBytes = 2 * regionBytes
+	for _, test := range []struct {
+		baseMap       []byte
+		expectedBytes int64
+	}{{newDataMap(regionBytes).encode(), blockBytes}, {nil, 2 * blockBytes}} {
+		for _, order := range [][]int64{{0, 1}, {1, 0}} {
+			regions := newDataMap(sizeBytes)
+			require.NoError(t, regions.loadBase(test.baseMap, regionBytes))
+			var writtenBytes int64
+			write := regions.omitKnownZeros(func(_, length int64, _ []byte) error {
+				writtenBytes += length
+				return nil
+			})
+			for _, block := range order {
+				require.NoError(t, write(regionBytes+block*blockBytes, blockBytes, [][]byte{nil, {1}}[block]))
+			}
+			require.Equal(t, test.expectedBytes, writtenBytes, "order %v", order)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# Multipart user data with a "From " line was refused
+
+**Found by** a model tester of the fixes to cloud-init files. Python's `email` package can start a message with `From nobody DATE`, and `vm create` then complained that `#cloud-config` was not on the first line. Release 0.4.0 accepted the file.
+
+**Cause.** The pattern for MIME messages expected a header with a colon on the first line.
+
+**Fix.** It also accepts that line.
+
+**Cost.** None.
+
+**Test.** `TestFileThatCloudInitWouldIgnoreIsRefused`.
