@@ -42,7 +42,7 @@ func (a *agent) serveController(ctx context.Context, link nodelink.HostStream) e
 	buildHello := func(bootCheck *nodepb.BootCheck) *nodepb.HostMessage {
 		session.Store(&controlSession{queue: make(chan *nodepb.HostMessage, maxQueuedMessages), cancel: cancel})
 		hello := a.attachSession(session.Load())
-		hello.Origin, hello.BootCheck = origin.New(a.config.MachineID, a.runtime.path), bootCheck
+		hello.Origin, hello.BootCheck = origin.New(a.config.MachineID, a.runtime.resolvedPath), bootCheck
 		hello.Origin.KernelBootId, hello.Origin.PidNamespace = a.runtime.kernelBootID, a.runtime.pidNamespace
 		return &nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}}
 	}

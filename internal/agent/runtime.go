@@ -42,9 +42,11 @@ const temporarySuffix = atomicfile.TemporarySuffix
 
 // runtimeDirectory is the state that survives a crash of the agent.
 type runtimeDirectory struct {
-	path   string
-	bootID uint64
-	lock   *os.File
+	// resolvedPath is what the search for an earlier boot's processes compares with their working directories.
+	resolvedPath string
+	path         string
+	bootID       uint64
+	lock         *os.File
 	// These two name the processes that the agent can see.
 	kernelBootID string
 	pidNamespace uint64
@@ -59,15 +61,18 @@ func openRuntimeDirectory(path, hostName string, isInUse bool) (*runtimeDirector
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	// The search for an earlier boot's processes compares path with their working directories.
-	if path, err = filepath.EvalSymlinks(path); err != nil {
+	resolvedPath, err := filepath.EvalSymlinks(path)
+	if err != nil {
 		return nil, err
+	}
+	if len(resolvedPath) <= len(path) { // A socket's path has at most 107 bytes.
+		path = resolvedPath
 	}
 	lock, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	r := &runtimeDirectory{path: path, lock: lock}
+	r := &runtimeDirectory{path: path, resolvedPath: resolvedPath, lock: lock}
 	if err := r.initialize(hostName, isInUse); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("--runtime-directory %s: %w", path, err)

@@ -164,6 +164,20 @@ func TestReplacementThroughASymbolicLinkKeepsConnections(t *testing.T) {
 	require.Empty(t, c.FinishAndCheck().LostGuests)
 }
 
+func TestRuntimeDirectoryMayBeALinkToAPathTooLongForSockets(t *testing.T) {
+	t.Parallel()
+	c := startReplacementFixture(t)
+	host := c.GetNode("host-0")
+	targetPath := filepath.Join(filepath.Dir(host.RuntimeDirectory), strings.Repeat("x", 80))
+	// The exchange leaves the running agent no moment without its directory.
+	require.NoError(t, os.Symlink(targetPath, targetPath))
+	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, host.RuntimeDirectory, unix.AT_FDCWD, targetPath, unix.RENAME_EXCHANGE))
+	require.NoError(t, host.Replace(c.Context))
+	c.RequireProgress()
+	c.MigrateAndWait("host-1")
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
+
 // Each file becomes unusable after the successor's checks, and a host's file becomes usable again once the successor has failed on it.
 func TestErrorsAfterTheCommitPointLeaveTheSuccessorServing(t *testing.T) {
 	t.Parallel()
