@@ -88,6 +88,9 @@ func TestBackupWithLaterWritesIsNotReplaced(t *testing.T) {
 		require.NoError(t, saveBackup(10, &record.Lineage{RecordsId: 1, WriteCount: 5}, true), name)
 		require.Equal(t, test.isRefused, saveBackup(20, test.lineage, false) != nil, name)
 	}
+	require.NoError(t, saveBackup(10, &record.Lineage{RecordsId: 1, WriteCount: 5}, true))
+	afterTwoConfirmations := &record.Lineage{RecordsId: 5, AcceptedTerm: 30, Parent: &record.Lineage{RecordsId: 3}}
+	require.ErrorContains(t, saveBackup(30, afterTwoConfirmations, false), "cannot tell")
 }
 
 func TestFileThatIsNoBackupIsNotReplaced(t *testing.T) {

@@ -67,6 +67,10 @@ func (i *inventory) checkCoverage(path string) error {
 		return fmt.Errorf("%s is not replaced: it has %d disks, such as %q, that the controllers neither have nor know as deleted. %s", path, missingCount, example, remedy)
 	}
 	if i.lacksWrites(previous.leadership) {
+		current, recordsID := i.leadership.GetLineage(), previous.leadership.GetLineage().GetRecordsId()
+		if current.GetParent() != nil && recordsID != current.RecordsId && recordsID != current.Parent.RecordsId {
+			return fmt.Errorf("%s is not replaced: the last `cluster reconcile --confirm` did not start from its records, so the controllers cannot tell whether they have all its writes. %s", path, remedy)
+		}
 		return fmt.Errorf("%s is not replaced: it has writes that the controllers' records lack. %s", path, remedy)
 	}
 	if i.problem != "" {
