@@ -54,7 +54,7 @@ func (i *Instance) mergeDiskSettings(assignment *nodepb.Assignment, disk *nodepb
 	if index < 0 {
 		return fmt.Errorf("the VM has no disk %s", vdisk.ID(diskID))
 	}
-	if err := cmp.Or(i.volumes.UpdateSegments(diskID, disk.Segments), mergeSegments(i.host.Verifier, assignment.Disks[index].Segments, disk.Segments)); err != nil {
+	if err := cmp.Or(i.volumes.UpdateSegments(diskID, disk.Segments), vdisk.MergeSegments(i.host.Verifier, assignment.Disks[index].Segments, disk.Segments)); err != nil {
 		return err
 	}
 	spec := assignment.Spec.Disks[index]

@@ -27,7 +27,7 @@ func (i *Instance) updateSegments(diskID uint64, tokens [][]byte) {
 				return err
 			}
 			updated = proto.CloneOf(i.assignment)
-			if err := mergeSegments(i.host.Verifier, updated.Disks[index].Segments, tokens); err != nil {
+			if err := vdisk.MergeSegments(i.host.Verifier, updated.Disks[index].Segments, tokens); err != nil {
 				return err
 			}
 			return i.directory.SaveAssignment(updated)
@@ -41,25 +41,4 @@ func (i *Instance) updateSegments(diskID uint64, tokens [][]byte) {
 			}
 		},
 	})
-}
-
-// mergeSegments replaces the tokens in saved, which is by segment index, with newer ones.
-func mergeSegments(verifier vdisk.Verifier, saved, tokens [][]byte) error {
-	for _, token := range tokens {
-		config, err := vdisk.VerifyToken[vdisk.SegmentConfig](verifier, token)
-		if err != nil {
-			return err
-		}
-		if int(config.Index) >= len(saved) {
-			continue
-		}
-		previous, err := vdisk.VerifyToken[vdisk.SegmentConfig](verifier, saved[config.Index])
-		if err != nil {
-			return err
-		}
-		if config.Disk == previous.Disk && config.Version > previous.Version {
-			saved[config.Index] = token
-		}
-	}
-	return nil
 }

@@ -128,3 +128,24 @@ func (c *SegmentConfig) ValidateMembers() error {
 	}
 	return nil
 }
+
+// MergeSegments replaces the tokens in saved, which is by segment index, with newer ones.
+func MergeSegments(verifier Verifier, saved, tokens [][]byte) error {
+	for _, token := range tokens {
+		config, err := VerifyToken[SegmentConfig](verifier, token)
+		if err != nil {
+			return err
+		}
+		if int(config.Index) >= len(saved) {
+			continue
+		}
+		previous, err := VerifyToken[SegmentConfig](verifier, saved[config.Index])
+		if err != nil {
+			return err
+		}
+		if config.Disk == previous.Disk && config.Version > previous.Version {
+			saved[config.Index] = token
+		}
+	}
+	return nil
+}

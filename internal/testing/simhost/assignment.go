@@ -37,7 +37,9 @@ func (h *Host) executeCopyCommand(command *nodepb.HostCommand, reply handoff.Rep
 				spec := edited.Spec.Disks[index]
 				spec.GrowTo(disk.Spec.SizeBytes)
 				spec.MaxIops, spec.MaxBytesPerSecond, spec.Revision = disk.Spec.MaxIops, disk.Spec.MaxBytesPerSecond, disk.Spec.Revision
-				edited.Disks[index].Segments = slices.Concat(disk.Segments, edited.Disks[index].Segments[len(disk.Segments):])
+				if err := vdisk.MergeSegments(h.world.config.Verifier, edited.Disks[index].Segments, disk.Segments); err != nil {
+					panic(err)
+				}
 			}
 		})
 	case *nodepb.HostCommand_AddDisk:
