@@ -1588,8 +1588,10 @@ type SegmentDescription struct {
 	Grants []*KnownGrant `protobuf:"bytes,40,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The last version in which the replica has voted since joined_version, or zero if that is unknown or its node has lost data since.
 	LastVotingVersion uint32 `protobuf:"varint,50,opt,name=last_voting_version,json=lastVotingVersion,proto3" json:"last_voting_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node's log has lost commits since the replica was last complete, so it may lack any write below its watermark.
+	HasLostCommits bool `protobuf:"varint,51,opt,name=has_lost_commits,json=hasLostCommits,proto3" json:"has_lost_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SegmentDescription) Reset() {
@@ -1690,6 +1692,13 @@ func (x *SegmentDescription) GetLastVotingVersion() uint32 {
 		return x.LastVotingVersion
 	}
 	return 0
+}
+
+func (x *SegmentDescription) GetHasLostCommits() bool {
+	if x != nil {
+		return x.HasLostCommits
+	}
+	return false
 }
 
 // KnownGrant is a vdisk.Grant.
@@ -3092,7 +3101,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x0eawaited_voters\x18\x19 \x01(\rR\rawaitedVoters\x122\n" +
 	"\x15has_unreadable_chunks\x182 \x01(\bR\x13hasUnreadableChunks\x12.\n" +
 	"\x13active_grant_number\x183 \x01(\rR\x11activeGrantNumber\x12*\n" +
-	"\x11is_awaiting_owner\x184 \x01(\bR\x0fisAwaitingOwner\"\xa4\x03\n" +
+	"\x11is_awaiting_owner\x184 \x01(\bR\x0fisAwaitingOwner\"\xce\x03\n" +
 	"\x12SegmentDescription\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +
@@ -3104,7 +3113,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\rgrant_holders\x18\a \x03(\tR\fgrantHolders\x12%\n" +
 	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\x120\n" +
 	"\x06grants\x18( \x03(\v2\x18.drainless.v1.KnownGrantR\x06grants\x12.\n" +
-	"\x13last_voting_version\x182 \x01(\rR\x11lastVotingVersion\"U\n" +
+	"\x13last_voting_version\x182 \x01(\rR\x11lastVotingVersion\x12(\n" +
+	"\x10has_lost_commits\x183 \x01(\bR\x0ehasLostCommits\"U\n" +
 	"\n" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +

@@ -121,7 +121,7 @@ func (s *segment) finishCopy() error {
 	}
 	testhook.MarkBranch("replica.rebuilt")
 	next := s.metadata
-	if next.wasComplete = true; s.phase == phaseLearning {
+	if next.wasComplete, next.hasLostCommits = true, false; s.phase == phaseLearning {
 		next.isCopied = true
 	} else {
 		next.phase = phaseVoting

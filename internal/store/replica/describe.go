@@ -72,7 +72,7 @@ func (s *segment) appendDescription(reports []*nodepb.SegmentReport, requestID u
 	encoded.Description = &nodepb.SegmentDescription{
 		RequestId: requestID, HighestGrantNumber: s.state.GetHighestGrant(), Fence: uint64(s.state.Fence),
 		WatermarkEpoch: uint64(s.watermark.Epoch), WatermarkSequence: s.watermark.Sequence,
-		WasComplete: s.wasComplete, JoinedVersion: s.joinedVersion, LastVotingVersion: s.getLastVotingVersion(),
+		WasComplete: s.wasComplete, HasLostCommits: s.hasLostCommits, JoinedVersion: s.joinedVersion, LastVotingVersion: s.getLastVotingVersion(),
 	}
 	for _, grant := range s.state.Grants {
 		encoded.Description.Grants = append(encoded.Description.Grants, &nodepb.KnownGrant{Number: grant.Number, Holder: grant.Host, BootId: grant.BootID})

@@ -10,9 +10,12 @@ import (
 // A recovery marks the blocks whose data it cannot know with a zero range of vdisk.LostVersion. That is below every
 // write, so any surviving or later version wins, and it reaches other replicas and snapshots like any zero range.
 
+// mayLackBlocks reports whether a block without a version may have been written before the replica's watermark.
+func (m *metadata) mayLackBlocks() bool { return !m.wasComplete || m.hasLostCommits }
+
 // prepareGeneration gives up what the operator has confirmed as lost, before the replica joins the first configuration of a generation as entry index.
 func (s *segment) prepareGeneration(config *vdisk.SegmentConfig, index int, hasNoOtherSeed bool) error {
-	if hasNoOtherSeed && (!config.IsSeed(index) || !s.wasComplete) {
+	if hasNoOtherSeed && (!config.IsSeed(index) || s.mayLackBlocks()) {
 		// Leaving a tombstone deletes the segment's blocks, and the range must be stored before the replica votes.
 		if s.phase == phaseDropped {
 			if err := s.saveMetadata(metadata{token: s.token, phase: phaseRemoved}); err != nil {
@@ -60,7 +63,7 @@ func (s *segment) coverUnreadableExtent(beneath engine.Extent) error {
 
 // coverIncompleteSeeds ends a seeding. A seed that has finished its own answers as complete, but has the range by then.
 func (s *segment) coverIncompleteSeeds() error {
-	isCompleteSeed := s.phase == phaseSeeding && s.config.IsSeed(s.node.findSelf(&s.config)) && s.wasComplete
+	isCompleteSeed := s.phase == phaseSeeding && s.config.IsSeed(s.node.findSelf(&s.config)) && !s.mayLackBlocks()
 	if s.phase != phaseSeeding || isCompleteSeed || s.countSources(func(p *pair) bool { return !p.isIncompleteSeed }) > 0 {
 		return nil
 	}

@@ -183,7 +183,7 @@ func (s *segment) prepareJoin(config *vdisk.SegmentConfig, index int) (metadata,
 	case index == vdisk.LearnerIndex:
 		next.phase = phaseLearning
 	case isFounding || hasNoOtherSeed || testhook.IsMutated(testhook.VoteBeforeRebuild):
-		next.phase, next.wasComplete = phaseVoting, true
+		next.phase, next.wasComplete, next.hasLostCommits = phaseVoting, true, false
 	case config.RecoveryGrant != 0:
 		next.phase = phaseSeeding
 	default:

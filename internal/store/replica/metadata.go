@@ -11,7 +11,7 @@ import (
 
 // MetadataFormatVersion is the version of the metadata of nodes and segments.
 // Version 3 added learners and the acceptor, and moved lost blocks into the engine.
-// Version 4 added the tags of the peers' positions. Version 5 added lastVotingVersion and checkedPosition.
+// Version 4 added the tags of the peers' positions. Version 5 added lastVotingVersion, checkedPosition and hasLostCommits.
 const (
 	MetadataFormatVersion    = 5
 	lastVotingFormatVersion  = 5
@@ -58,6 +58,8 @@ type metadata struct {
 	isCopied bool
 	// wasComplete is true if the replica has voted or finished a copy since it was last empty.
 	wasComplete bool
+	// hasLostCommits is true if the log has lost commits since then.
+	hasLostCommits bool
 	// hasDeletedGeneration is true if the log may have had data of an older generation
 	// under this key. Losing the commit of its deletion brings that data back.
 	hasDeletedGeneration bool
@@ -110,6 +112,7 @@ func (m *metadata) serializeFields(c *wire.Coder) (lostBlocks []blockVersion) {
 		wire.CodeUint64(c, &m.checkedPosition.Incarnation)
 		wire.CodeUint64(c, &m.checkedPosition.Boot)
 		wire.CodeUint64(c, &m.checkedPosition.Log)
+		wire.CodeBool(c, &m.hasLostCommits)
 	}
 	return nil
 }
@@ -185,6 +188,10 @@ func (n *Node) loadSegments() error {
 	for _, s := range n.listSegments() {
 		if recorder, isSupported := n.config.Recorder.(RecoveryRecorder); isSupported && s.isMember() {
 			recorder.RecordRecovery(s.getHistoryState())
+		}
+		if n.engine.GetDamage().LostCommitCount > 0 && s.wasComplete && !s.hasLostCommits {
+			s.hasLostCommits = true
+			_ = s.saveMetadata(s.metadata) // Without space, the next change of the metadata saves it.
 		}
 		s.cuts.all = n.engine.ListCuts(s.key)
 		s.applyMembership()

@@ -56,7 +56,7 @@ func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply
 		reply.Position.Log = max(reply.Position.Log, s.position)
 		h.node.witness.setReport(reply, reply.Position)
 	}
-	if s.phase == phaseSeeding && !s.wasComplete {
+	if s.phase == phaseSeeding && s.mayLackBlocks() {
 		reply.Flags |= wire.FlagIncompleteSeed
 	}
 	if request.Kind == wire.KindCompare {

@@ -1,11 +1,13 @@
 package storetest_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
 )
 
@@ -48,4 +50,40 @@ func TestLostCommitRestoresNoWriteOfAnOlderGeneration(t *testing.T) {
 		f.requireEveryPairReads(o, 0, 1)
 	}
 	require.Positive(t, restoredCount)
+}
+
+func TestGenerationFailsReadsOfTheBlocksInTheLostCommitsOfItsSeed(t *testing.T) {
+	const blockCount = 8
+	failedReadCount := 0
+	for seed := range uint64(40) {
+		f := newFixture(t)
+		f.useLargeLogFiles(0)
+		o := f.coldStart("a")
+		for block := range uint64(blockCount) {
+			f.write(o, block, 1)
+			f.RunFor(quietPeriod)
+		}
+		o.host.Crash()
+		f.wipeNode(1)
+		f.wipeNode(2)
+		f.Nodes[0].Crash()
+		f.Nodes[0].FileSystem.CorruptMetadata(rand.New(rand.NewPCG(seed, 0)), 3)
+		f.Nodes[0].Start()
+		f.RunFor(quietPeriod)
+		f.restartNode(0) // Only the replica's metadata still shows the loss.
+		f.recoverSegment(0b001, 0, 1, 2)
+		f.waitForRebuild()
+		o = f.coldStart("b")
+		for block := range uint64(blockCount) {
+			read := f.submit(o, newRead(block, 1))
+			f.waitUntil(func() bool { return f.finished[read] })
+			if errors.Is(read.Err, client.ErrLostRange) {
+				failedReadCount++
+			} else if !errors.Is(read.Err, client.ErrDataLoss) {
+				require.NoError(t, read.Err)
+				require.Equal(t, []value{1}, parseBlocks(read), "seed %d, block %d", seed, block)
+			}
+		}
+	}
+	require.Positive(t, failedReadCount)
 }

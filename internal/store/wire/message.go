@@ -167,7 +167,7 @@ const (
 	FlagInexactPosition = FlagMore
 	// FlagDataLost marks a StatusUnavailable to a peer from a voter whose own data directory shows that it has lost data.
 	FlagDataLost = FlagMore
-	// FlagIncompleteSeed marks a StatusOK to a peer from a seed that has never been complete.
+	// FlagIncompleteSeed marks a StatusOK to a peer from a seed that has never been complete, or has lost commits since.
 	FlagIncompleteSeed = FlagRecovery
 	// FlagAllVoters marks a KindPullUnsettled of a copy that counts only with those of both other voters, so an unverified source may serve it.
 	FlagAllVoters = FlagMore

@@ -87,7 +87,7 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 func listConfirmedProperties(survivors, found []surveyedReplica) (properties []string) {
 	for _, r := range found {
 		isSurvivor := slices.Contains(survivors, r)
-		properties = append(properties, fmt.Sprintln(r.store.Name, r.store.Position.GetIncarnation(), r.WatermarkEpoch, r.WasComplete, r.hasUnreadableChunks, isSurvivor))
+		properties = append(properties, fmt.Sprintln(r.store.Name, r.store.Position.GetIncarnation(), r.WatermarkEpoch, r.WasComplete, r.HasLostCommits, r.hasUnreadableChunks, isSurvivor))
 	}
 	slices.Sort(properties)
 	return properties

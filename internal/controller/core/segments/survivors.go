@@ -111,6 +111,9 @@ func describeLoss(survivors, found []surveyedReplica) string {
 			strings.Join(usedNames, " or "), survivors[0].getWatermark())
 	}
 	for _, r := range survivors {
+		if r.HasLostCommits {
+			loss += "; any write that was in the lost commits of " + r.store.Name + " and that no other survivor has"
+		}
 		if r.hasUnreadableChunks {
 			loss += "; the writes in the unreadable chunks of " + r.store.Name + " that no other survivor has"
 		}

@@ -67,3 +67,10 @@ func TestRecoveryLeavesALearnerOfALaterGenerationToTheOperator(t *testing.T) {
 	_, rivals := selectSurvivors(found, nil)
 	require.Len(t, rivals, 2)
 }
+
+func TestPlanNamesTheSurvivorsWithLostCommits(t *testing.T) {
+	survivors := []surveyedReplica{newFormerVoter(0, 0, 1, 2)}
+	require.NotContains(t, describeLoss(survivors, survivors), "lost commits")
+	survivors[0].HasLostCommits = true
+	require.Contains(t, describeLoss(survivors, survivors), "any write that was in the lost commits of store-0")
+}
