@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -112,6 +113,10 @@ func checkCloudInitFile(name string, contents []byte) error {
 		} else if prefix := contents[:header[0]]; len(bytes.TrimSpace(prefix)) > 0 {
 			return fmt.Errorf("#cloud-config is on line %d, and cloud-init reads it only on the first; remove the lines before it", 1+bytes.Count(prefix, []byte("\n")))
 		}
+	}
+	// The YAML library rejects escapes of JSON that cloud-init reads.
+	if json.Valid(cloudConfigPattern.ReplaceAll(contents, nil)) {
+		return nil
 	}
 	return yamlfile.CheckSyntax(contents)
 }

@@ -62,5 +62,8 @@ func TestFileThatCloudInitWouldIgnoreIsRefused(t *testing.T) {
 			require.ErrorContains(t, err, expectedError, "%q", contents)
 		}
 	}
+	const escapedJSON = `{"url": "http:\/\/mirror", "text": "\ud83d\ude00"}`
+	require.NoError(t, checkCloudInitFile("user-data", []byte("#cloud-config\n"+escapedJSON)))
+	require.NoError(t, checkCloudInitFile("meta-data", []byte(escapedJSON)))
 	require.Error(t, checkCloudInitFile("network-config", []byte("version: [2")))
 }

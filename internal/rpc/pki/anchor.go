@@ -28,9 +28,10 @@ func (c *Credentials) EncodeTrustAnchors(role Role) (anchors []byte, err error) 
 	return anchors, nil
 }
 
-// ListAuthorityIDs returns the key ids of the trusted CAs, or nil if one of them has none.
+// ListAuthorityIDs returns the key ids of the trusted CAs, or nil if one of them has none. These include
+// the intermediates of this node's certificate, since one of those may later replace its anchor in ca.crt.
 func (c *Credentials) ListAuthorityIDs() (ids []string) {
-	for _, authority := range c.parseAuthorities() {
+	for _, authority := range append(c.parseAuthorities(), c.getMaterial().intermediates...) {
 		if len(authority.SubjectKeyId) == 0 {
 			return nil
 		}

@@ -41,6 +41,8 @@ type tlsMaterial struct {
 	authorityPEM  []byte
 	expiryTime    time.Time
 	certificateID CertificateID
+	// intermediates are the CAs between the certificate and its anchor.
+	intermediates []*x509.Certificate
 }
 
 type fileStamps [3]struct{ modifiedUnixNanoseconds, sizeBytes int64 }
@@ -246,6 +248,6 @@ func (c *Credentials) readMaterial() (*tlsMaterial, Identity, error) {
 	identity, err := ParseIdentity(certificate.Leaf)
 	return &tlsMaterial{
 		certificates: []tls.Certificate{certificate}, authorities: authorities, authorityPEM: authorityPEM,
-		expiryTime: expiryTime, certificateID: GetCertificateID(certificate.Leaf, chains...),
+		expiryTime: expiryTime, certificateID: GetCertificateID(certificate.Leaf, chains...), intermediates: chains[0][1:max(1, len(chains[0])-1)],
 	}, identity, err
 }

@@ -6,6 +6,8 @@
 
 **Fix.** It also accepts that line.
 
-**Cost.** None.
+**The same mistake.** Go's YAML library rejects JSON's `\/` and surrogate pairs, which PyYAML reads, so valid JSON now passes.
+
+**Cost.** None. Other files with those escapes, `%YAML 1.2`, or a tab at the start of a block scalar are still refused, with the line.
 
 **Test.** `TestFileThatCloudInitWouldIgnoreIsRefused`.
