@@ -29,12 +29,15 @@ type Disks interface {
 	GetStopTime(since time.Time) time.Time
 }
 
-// ConnectionGuard decides what the disks' back ends serve. Both methods may block.
+// ConnectionGuard decides what the disks' back ends serve. Each method may block.
 type ConnectionGuard interface {
 	// AdmitConnection precedes the first read of a new connection. After false, the back end only closes its descriptor.
 	AdmitConnection(diskIndex int, socket *net.UnixConn) bool
 	// WaitForStart precedes the replies to a start of a device.
 	WaitForStart(ctx context.Context) error
+	// WaitForResume withholds the reply to a start of a restored device with unused rings that its saved state
+	// lacks. It calls Disks.FinishResume if the guest's driver has caused that start, and not the resume itself.
+	WaitForResume(ctx context.Context) error
 }
 
 // Tap is the tap device of one NIC.

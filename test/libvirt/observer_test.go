@@ -26,6 +26,8 @@ type observer struct {
 	processes []*qemuProcess
 	// onCopy is called once, when a source has begun to send its memory.
 	onCopy func()
+	// onResume is called once, when a process reports that it runs.
+	onResume func()
 }
 
 type qemuProcess struct {
@@ -100,6 +102,10 @@ func (o *observer) watchProcess(p *qemuProcess, conn net.Conn) {
 			case message.Event == "RESUME" || message.Return.Running:
 				if p.isRunning, p.lastRunTime = true, eventTime; p.firstRunTime.IsZero() {
 					p.firstRunTime = eventTime
+				}
+				if o.onResume != nil {
+					o.onResume()
+					o.onResume = nil
 				}
 			case message.Event == "STOP":
 				p.isRunning, p.lastRunTime = false, eventTime

@@ -5,12 +5,14 @@ import (
 	"net"
 )
 
-// FrontEndGuard has the decisions of a VMM's driver that the back end obeys. Both functions may block.
+// FrontEndGuard has the decisions of a VMM's driver that the back end obeys. Each function may block.
 type FrontEndGuard struct {
 	// AdmitConnection precedes the first read of a new connection. After false, the back end only closes its descriptor.
 	AdmitConnection func(socket *net.UnixConn) bool
 	// WaitForStart precedes the replies to a start of the device.
 	WaitForStart func(ctx context.Context) error
+	// WaitForResume is that of StartConfig.
+	WaitForResume func(ctx context.Context) error
 }
 
 // SetFrontEndGuard replaces a guard that admits everything.
@@ -26,6 +28,14 @@ func (d *Device) AdmitConnection(socket *net.UnixConn) bool {
 func (d *Device) WaitForStart(ctx context.Context) error {
 	if guard := d.guard.Load(); guard != nil {
 		return guard.WaitForStart(ctx)
+	}
+	return nil
+}
+
+// WaitForResume calls that of the guard.
+func (d *Device) WaitForResume(ctx context.Context) error {
+	if guard := d.guard.Load(); guard != nil {
+		return guard.WaitForResume(ctx)
 	}
 	return nil
 }

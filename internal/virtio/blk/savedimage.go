@@ -104,6 +104,13 @@ func (d *Device) ImportSavedState(state []byte) error {
 	return nil
 }
 
+// mayHaveNewRings reports whether the rings are either those of an older image, or have been created since the restore.
+func (d *Device) mayHaveNewRings(queues []*queue, configs []QueueConfig) bool {
+	d.mutex.Lock()
+	defer d.unlock()
+	return d.image.isImported && !d.image.isOutdated && areUnused(queues, configs) && d.compareSavedRings(queues, configs) != nil
+}
+
 // checkRestoredRings precedes every start.
 func (d *Device) checkRestoredRings(queues []*queue, configs []QueueConfig) error {
 	d.mutex.Lock()

@@ -137,6 +137,31 @@ func TestARestoreAcceptsADriverThatStartsAfterwards(t *testing.T) {
 	f.runRequest(blktest.NewRead(0, 0, blockBytes))
 }
 
+func TestARestoreAsksWhetherUnusedRingsHaveStartedWithTheGuest(t *testing.T) {
+	for _, hasGuestRun := range []bool{true, false} {
+		f := newFixture(t)
+		f.runRequest(blktest.NewRead(0, 0, blockBytes))
+		state := saveKinds["after a stop"](f)
+		f.bootGuest(getDefaultGuestConfig())
+		f.createDeviceWithEmptyLog()
+		require.NoError(t, f.device.ImportSavedState(state))
+		f.device.BeginResume()
+		config := f.getStartConfig()
+		config.WaitForResume = func() error {
+			if hasGuestRun {
+				f.device.FinishResume()
+			}
+			return nil
+		}
+		if err := f.device.Start(config); hasGuestRun {
+			require.NoError(t, err)
+			f.runRequest(blktest.NewRead(0, 0, blockBytes))
+		} else {
+			require.ErrorIs(t, err, blk.ErrOutdatedImage)
+		}
+	}
+}
+
 func TestARestoreRefusesUnusedRingsThatStartWithTheGuest(t *testing.T) {
 	older, latest := newFixture(t), newFixture(t)
 	latest.runRequest(blktest.NewWrite(0, 0, fillBytes(blockBytes, 1)))

@@ -51,6 +51,9 @@ type StartConfig struct {
 	// the replay and every dispatch batch after a caller's first, which bounds
 	// the time in Start, Kick and the Completer. If it is nil, they run inline.
 	Schedule func(task func())
+	// WaitForResume, if not nil, precedes the refusal of a restored guest's unused rings. If the
+	// vCPUs have run, and so may have created the rings, it returns after Device.FinishResume.
+	WaitForResume func() error
 }
 
 // run is the state of the device from one start to the next stop. Nothing in it
@@ -127,6 +130,11 @@ func (d *Device) Start(config StartConfig) error {
 	r, err := d.newRun(config)
 	if err != nil {
 		return err
+	}
+	if config.WaitForResume != nil && d.mayHaveNewRings(r.queues, config.Queues) {
+		if err := config.WaitForResume(); err != nil {
+			return err
+		}
 	}
 	if err := d.checkRestoredRings(r.queues, config.Queues); err != nil {
 		return err

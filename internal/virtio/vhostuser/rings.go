@@ -295,6 +295,7 @@ func (c *connection) startDevice() error {
 	err = c.device.Start(blk.StartConfig{
 		Memory: memory, Features: c.features, Queues: queues, Interrupt: c.calls.interruptQueue, Schedule: scheduleTask,
 		HasExactBases: c.hasExactBases,
+		WaitForResume: func() error { return c.device.WaitForResume(c.closing) },
 		HasAllQueues:  !slices.ContainsFunc(c.rings, func(r ring) bool { return !r.isArmed && !r.isUnused }),
 	})
 	if err != nil {

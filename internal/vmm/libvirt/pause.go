@@ -103,8 +103,8 @@ func (i *instance) waitForResume(client *golibvirt.Libvirt, domain golibvirt.Dom
 	// A resume starts the devices before libvirt reports it, so one sample of a running device proves nothing.
 	for hadRunningDevice := false; ; {
 		var stopCount uint64
-		var wasHandedOver bool
-		i.driver.read(func() { stopCount, wasHandedOver = i.stopCount, i.isHandedOver })
+		var wasHandedOver, lackedLease bool
+		i.driver.read(func() { stopCount, wasHandedOver, lackedLease = i.stopCount, i.isHandedOver, i.mustTakeLease() })
 		rawState, reason, err := client.DomainGetState(domain, 0)
 		state, hasRunningDevice := golibvirt.DomainState(rawState), i.config.Disks.CheckStopped() != nil
 		switch {
@@ -112,6 +112,10 @@ func (i *instance) waitForResume(client *golibvirt.Libvirt, domain golibvirt.Dom
 			return err
 		case wasHandedOver:
 			if err := i.guardReleasedSource(client, domain, state); err != nil {
+				return err
+			}
+		case lackedLease && state == golibvirt.DomainRunning: // The guest has started no disk that the agent serves.
+			if i.driver.read(func() { err = i.takeLease() }); err != nil {
 				return err
 			}
 		case state != golibvirt.DomainPaused:

@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"cmp"
 	"context"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
@@ -11,13 +12,16 @@ import (
 
 // WaitForStart implements vmm.ConnectionGuard. Unless the attempt is aborted, it ends with QEMU.
 func (i *instance) WaitForStart(ctx context.Context) error {
-	return i.driver.waitUntil(ctx, func() bool {
+	var leaseErr error
+	err := i.driver.waitUntil(ctx, func() bool {
 		if i.isHandedOver && !i.hasBypassedLease {
 			i.hasBypassedLease = true
 			i.driver.notifyWaiters()
 		}
-		return !i.isHandedOver
+		leaseErr = i.takeLease()
+		return leaseErr != nil || !i.isHandedOver && !i.mustTakeLease()
 	})
+	return cmp.Or(err, leaseErr)
 }
 
 // guardReleasedSource stops a guest that has resumed without a start of a disk that the agent serves. It does not kill one that may be the only copy.

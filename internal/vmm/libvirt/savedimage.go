@@ -2,12 +2,15 @@ package libvirt
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm/libvirt/domainxml"
 	"drainless/internal/vmm/process"
@@ -17,6 +20,9 @@ import (
 // the id in the image's XML, which an operator can replace. The disks then compare the rings in its memory.
 
 var errOutdatedImage = errors.New("the restored image has the id of the latest one, but older memory")
+
+// blockedResumeSampleCount gives a libvirtd that was frozen the time to read a reply that QEMU has sent.
+const blockedResumeSampleCount = 12
 
 // RecordEnd returns the image that is current at the end of the copy in directory, or nil, and stores it durably.
 // libvirt may have saved it since the guest last ran. It also returns an image that it could not store.
@@ -67,6 +73,55 @@ func (d *Driver) recordPause(vmID uint64, pid int) {
 			i.config.Disks.RecordPause()
 		}
 	})
+}
+
+// WaitForResume implements vmm.ConnectionGuard. QEMU starts the disks that ran at the save within libvirt's command
+// `cont`, which then waits for this call. So any other start is the guest's own. Without an answer of libvirtd, the guest waits.
+func (i *instance) WaitForResume(ctx context.Context) error {
+	for startTime, blockedCount := time.Now(), 0; blockedCount < blockedResumeSampleCount; {
+		var isBlocked bool
+		err := i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+			minDuration := time.Since(startTime).Truncate(time.Millisecond)
+			state, _, milliseconds, err := client.DomainGetControlInfo(domain, 0)
+			// A command of the restore itself is reported as a job. One that is younger than this call has not caused it.
+			hasCommand := state == uint32(golibvirt.DomainControlJob) || state == uint32(golibvirt.DomainControlOccupied)
+			isBlocked = hasCommand && time.Duration(milliseconds)*time.Millisecond >= minDuration
+			return err
+		})
+		var isUsable bool
+		i.driver.read(func() {
+			if isUsable = i.isUsable() && !i.hasProcessExited; isUsable && err == nil && !isBlocked {
+				i.config.Disks.FinishResume()
+			}
+		})
+		switch {
+		case !isUsable:
+			return errNoRight
+		case err == nil && !isBlocked:
+			return nil
+		case err == nil:
+			blockedCount++
+		}
+		if err := clock.Sleep(ctx, maintenanceInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mustTakeLease needs the mutex. It is true for a boot or a restore that libvirt has left paused. A resume that
+// asks for no lease must end the image's validity all the same.
+func (i *instance) mustTakeLease() bool {
+	return !i.saved.IsIncoming && !i.saved.IsLaunching && !i.saved.Gate.HasGranted
+}
+
+// takeLease needs the mutex. It stands in for libvirt's request, once the gate is open.
+func (i *instance) takeLease() (err error) {
+	if i.mustTakeLease() && i.saved.Gate.IsOpen() && i.isUsable() {
+		_, err = i.requestLease()
+		i.driver.notifyWaiters()
+	}
+	return err
 }
 
 // rejectImage runs while QEMU starts a disk, which precedes the start of its vCPUs. So the latest image stays current.

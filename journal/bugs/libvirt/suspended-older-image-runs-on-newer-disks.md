@@ -8,6 +8,6 @@
 
 A hash of the guest's memory was rejected: other devices write to it after a disk has stopped, and a mismatch would lose the latest image.
 
-**Cost.** An image that was saved in the last milliseconds before a driver restarts its device can be refused. An older image whose disks were all stopped, as in the suspend itself, still passes if it is given the latest id.
+**Cost.** At first, this [killed a guest](save-during-driver-start-is-refused.md) that started a driver just after its restore. An older image whose disks were all stopped, as in the suspend itself, still passes if it is given the latest id.
 
 **Test.** `TestARestoreRefusesUnusedRingsThatStartWithTheGuest`.
