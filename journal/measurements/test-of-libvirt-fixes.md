@@ -2,7 +2,7 @@
 
 A model tester ran real processes with libvirt 12.9 and QEMU 11.1 under emulation, on 4 busy CPUs, with one controller.
 
-**Found and fixed:** [a false refusal of a restore](../bugs/libvirt/save-during-driver-start-is-refused.md), [an image that outlasted a resume](../bugs/libvirt/image-outlasts-resume-without-lease.md), and [concurrent checks](../bugs/libvirt/concurrent-checks-fail.md).
+**Found and fixed:** [a false refusal of a restore](../bugs/libvirt/save-during-driver-start-is-refused.md), [an image that outlasted a resume](../bugs/libvirt/image-outlasts-resume-without-lease.md), [a relabeled image after a reload](../bugs/libvirt/relabeled-paused-image-outlasts-reload.md), and [concurrent checks](../bugs/libvirt/concurrent-checks-fail.md). **Found and open:** that image after a restart, and [a save with other XML](../bugs/libvirt/save-with-xml-drops-image-id.md).
 
 | What held | Size |
 |---|---|
@@ -16,4 +16,4 @@ A model tester ran real processes with libvirt 12.9 and QEMU 11.1 under emulatio
 
 **Changed tests.** `TestARestoreAcceptsADriverThatStartsAfterwards` had been loosened, and hid the first bug. A new test has the driver start before the restore's end again. The changes to `TestDecide`, the two tests of corrected owners, the vhost-user stop tests, `TestFaults`, `TestASaveWithoutAnAgent` and `TestMigrationsAndAWaveKeepTheData` are as strict as before, or follow a fixed bug.
 
-**Not run.** The removal holder, beyond its script; three controllers; the monitor's `cont` on a destination; a relabeled image that is restored as paused across a restart of the agent, which by reading leaves only the comparison of positions; `virsh save --xml` without the image's id.
+**Not run.** The removal holder, beyond its script; three controllers; the monitor's `cont` on a destination.

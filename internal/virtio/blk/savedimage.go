@@ -62,6 +62,9 @@ func (d *Device) RecordPause() {
 func (d *Device) BeginResume() {
 	d.mutex.Lock()
 	defer d.unlock()
+	if d.log.IsRestorePending() && d.log.IsGuestPaused() && d.hasHandshake.Load() {
+		d.image.isImported = true // The agent that has imported the state has passed its connection on.
+	}
 	if d.log.SetGuestPaused(false); !d.image.isImported {
 		d.log.ClearRingChecksums()
 	}

@@ -118,6 +118,30 @@ func TestTheNextAgentChecksTheRingsOfAPausedRestore(t *testing.T) {
 	require.Equal(t, 1, outdatedCount)
 }
 
+// resumeAfterAgentChange returns the error of the start of an older image that an earlier agent has restored as paused.
+func resumeAfterAgentChange(t *testing.T, keepsConnection bool) error {
+	older, latest := newFixture(t), newFixture(t)
+	latest.runRequest(blktest.NewWrite(0, 0, fillBytes(blockBytes, 1)))
+	older.createDeviceWithEmptyLog()
+	require.NoError(t, older.device.ImportSavedState(saveKinds["after a stop"](latest)))
+	older.createDevice()
+	older.device.SetHandshake(keepsConnection)
+	older.device.BeginResume()
+	return older.device.Start(older.getStartConfig())
+}
+
+func TestAReplacedAgentChecksTheRingsAtTheResumeOfARestore(t *testing.T) {
+	require.ErrorIs(t, resumeAfterAgentChange(t, true), blk.ErrOutdatedImage)
+}
+
+func TestARestartedAgentChecksTheRingsAtTheResumeOfARestore(t *testing.T) {
+	var violation error
+	if resumeAfterAgentChange(t, false) == nil {
+		violation = errors.New("the device has started with the unused rings of an older image")
+	}
+	knownissue.ExpectFailure(t, "relabeled-image-without-checksum", violation)
+}
+
 func TestARestoreRefusesUsedRingsForAGuestWithoutADriver(t *testing.T) {
 	older := newFixture(t)
 	older.runRequest(blktest.NewRead(0, 0, blockBytes))
