@@ -108,6 +108,7 @@ cat drainless.yaml > /etc/drainless/drainless.yaml`))
 	require.Equal(t, oldAgent, agent, "bad settings leave the agent serving")
 	d.requireGuestProgress()
 
+	d.requireRestartsKeepALeader()
 	d.requireLibvirtUnits()
 	d.requirePackagedConfinement(getProcessIDs)
 
@@ -120,6 +121,30 @@ cat drainless.yaml > /etc/drainless/drainless.yaml`))
 	require.NotContains(t, d.runScript("drainless disk list"), "newer")
 	d.runScript("drainless vm migrate database --to host-3 --max-pause 1m")
 	d.requireGuestProgress()
+}
+
+// requireRestartsKeepALeader installs the package on machine 1, with and without the controller of machine 3.
+func (d *deployment) requireRestartsKeepALeader() {
+	const units, installScript = "drainless-controller drainless-store", "dpkg --force-confold --install drainless_*.deb drainless-testing_*.deb 2>&1"
+	getProcessIDs := func() []string {
+		return strings.Fields(d.runScript(formatRootScript(1, "systemctl show --property MainPID --value "+units)))
+	}
+	oldIDs := getProcessIDs()
+	output := d.runScript(formatRootScript(1, installScript))
+	d.waitForNodes()
+	for _, id := range getProcessIDs() {
+		require.NotContains(d.t, oldIDs, id, output)
+	}
+
+	d.runScript(formatRootScript(3, "systemctl stop drainless-controller"))
+	oldIDs = getProcessIDs()
+	require.Contains(d.t, d.runScript(formatRootScript(1, installScript)), "the previous controller and store node still run")
+	require.Equal(d.t, oldIDs, getProcessIDs())
+	d.runScript(formatRootScript(1, "systemctl restart "+units))
+	d.waitForNodes()
+	d.requireGuestProgress()
+	d.runScript(formatRootScript(3, "systemctl start drainless-controller"))
+	d.waitForPath("controller", 3, "/readyz", "^200")
 }
 
 // requirePackagedConfinement runs the probe as the QEMU of machine 1.
