@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"slices"
@@ -102,6 +103,59 @@ func TestCopyOfAStopRecordPermitsNoVote(t *testing.T) {
 			c.waitForLog(restarted, "start controller-2,")
 		})
 	}
+}
+
+// startAndCheckRefusal starts p, and returns an error if it logs one of voteTexts instead of refusalText.
+func (c *cluster) startAndCheckRefusal(p *process, refusalText string, voteTexts ...string) (violation error) {
+	require.NoError(c.t, p.log.Truncate(0))
+	p.start()
+	c.waitUntil(p.name+" votes or refuses to", func() bool {
+		log, err := os.ReadFile(p.log.Name())
+		require.NoError(c.t, err)
+		if slices.ContainsFunc(voteTexts, func(text string) bool { return strings.Contains(string(log), text) }) {
+			violation = errors.New(p.name + " votes with outdated records")
+		}
+		return violation != nil || strings.Contains(string(log), refusalText)
+	})
+	return violation
+}
+
+func TestOverrideApartFromThePeerEndsAStopRecord(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithDeadController(t)
+	restarted, peer, dead := c.controllers[0], c.controllers[1], c.controllers[2]
+	restarted.stop()
+	rollBack, arguments := copyDirectory(t, restarted.dataDirectory), restarted.arguments
+	peer.signal(syscall.SIGSTOP)
+	require.NoError(t, restarted.log.Truncate(0))
+	c.restartWithOldRecords([]*process{restarted, dead})
+	c.waitForLog(restarted, "controller started")
+	restarted.kill()
+	dead.kill()
+	peer.signal(syscall.SIGCONT)
+	rollBack()
+	restarted.arguments = arguments
+	violation := c.startAndCheckRefusal(restarted, "start controller-2,", "votes without the absent ones")
+	knownissue.ExpectFailure(t, "accepted-copy-leaves-stop-token-valid", violation)
+}
+
+func TestGivenUpControllerIsRefusedWhileEtcdHasNoLeader(t *testing.T) {
+	t.Parallel()
+	c, restartOutdated := startClusterWithOutdatedMajority(t)
+	givenUp := c.controllers[0]
+	givenUp.kill()
+	restartOutdated()
+	c.restartWithOldRecords(c.controllers[1:])
+	c.confirmRecords(awaitingConfirmation)
+	for _, p := range c.controllers[1:] {
+		p.kill()
+	}
+	for _, p := range c.controllers[1:] {
+		p.arguments = slices.DeleteFunc(p.arguments, func(argument string) bool { return argument == "--accept-old-records" })
+		p.start()
+	}
+	violation := c.startAndCheckRefusal(givenUp, "has committed records that the others have given up", "waiting for the other members of etcd", "controller started")
+	knownissue.ExpectIntermittentFailure(t, "given-up-controller-joins-without-leader", violation)
 }
 
 func TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine(t *testing.T) {

@@ -25,4 +25,4 @@ A controller's stop asks its peers for their members, which takes up to 2 s if o
 
 - A crash or a power cut. With machine 2 cut off, 1 commits with 3, 3 dies, and 1 is rolled back. Machines 1 and 2 then hold the same state as after a plain crash of 1 beside a dead 3, so no rule can tell the two apart.
 - Both remaining machines are down together. Tokens on disk would be rolled back with the directories.
-- A copy that starts with `--accept-old-records` while it cannot reach the peer leaves the token valid for the original.
+- A copy that starts with `--accept-old-records` while it cannot reach the peer leaves the token valid for the original: [accepted-copy-leaves-stop-token-valid](../bugs/controller/accepted-copy-leaves-stop-token-valid.md).
