@@ -3,6 +3,7 @@
 A model tester that wrote none of the fixes ran the real daemons as processes on 4 CPUs. It found six regressions, which are in `bugs/`:
 `linked-export-is-unrestorable`, `repeated-export-breaks-later-overlays`, `mime-user-data-with-envelope-is-refused`,
 `reload-behind-short-link-hangs-disks`, `narrowed-anchor-undoes-revocation` and `backup-refusal-claims-lost-writes`.
+It also showed `revoked-operator-confirms-rolled-back-records`, which is open.
 
 **What held.**
 
@@ -17,7 +18,7 @@ The rolling upgrade now starts from 0.4.0, the only release that the documents a
 
 **Not tried.**
 
-- The confirmation's fixed wait of 1.5 s on a slow link, since the kernel had no `netem`. By reading, it also does not apply to rolled-back records that no store node has reached.
+- The confirmation's fixed wait of 1.5 s on a slow link, since the kernel had no `netem`.
 - A reload that names the runtime directory by a bind mount too long for sockets, which by reading hangs the disks.
 - A `Resume` that fails for good in a live VMM, which by reading logs ten lines a second until a forced stop.
 - Full file systems beyond the one script, and libvirt.
