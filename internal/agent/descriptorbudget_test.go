@@ -60,3 +60,23 @@ func TestAdoptedInstanceCanBootAgainAboveTheMigrationBudget(t *testing.T) {
 	require.NoError(t, budget.addReservation("rebooted", spec))
 	require.ErrorIs(t, budget.addReservation("new", spec), unix.EMFILE)
 }
+
+func TestReservationFollowsAttachedAndDetachedDisks(t *testing.T) {
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	// largeDisk needs 80% of the limit at first, and half of that for its kicks.
+	rootDisk, largeDisk := &apiv1.DiskSpec{QueueCount: 1}, &apiv1.DiskSpec{QueueCount: uint32(limit.Cur * 2 / 5)}
+	smallSpec, largeSpec := &apiv1.VmSpec{Disks: []*apiv1.DiskSpec{rootDisk}}, &apiv1.VmSpec{Disks: []*apiv1.DiskSpec{rootDisk, largeDisk}}
+	var budget descriptorBudget
+	require.NoError(t, budget.addReservation("launched", smallSpec))
+	budget.addAdoptedReservation("adopted", smallSpec)
+
+	require.NoError(t, budget.updateReservation("launched", largeSpec))
+	budget.shrinkReservation("launched")
+	require.ErrorIs(t, budget.updateReservation("adopted", largeSpec), unix.EMFILE)
+	require.ErrorIs(t, budget.addReservation("new", largeSpec), unix.EMFILE)
+
+	require.NoError(t, budget.updateReservation("launched", smallSpec))
+	budget.shrinkReservation("launched")
+	require.NoError(t, budget.updateReservation("adopted", largeSpec))
+}

@@ -42,7 +42,15 @@ type descriptorBudget struct {
 	adoptedCount atomic.Int64
 }
 
-type descriptorReservation struct{ totalCount, kickCount, migrationCount int }
+// descriptorReservation has totalCount descriptors, which is launchCount at first and kickCount later.
+type descriptorReservation struct{ totalCount, launchCount, kickCount, migrationCount int }
+
+func newReservation(spec *apiv1.VmSpec) descriptorReservation {
+	queueCount := countQueues(spec)
+	launchCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.GetNics()) + descriptorsPerDisk*len(spec.ListStoreDisks()) + descriptorsPerQueue*queueCount +
+		migration.GetChannelCount(spec.GetMemoryBytes())
+	return descriptorReservation{totalCount: launchCount, launchCount: launchCount, kickCount: queueCount, migrationCount: countMigrationDescriptors(spec)}
+}
 
 func countQueues(spec *apiv1.VmSpec) (count int) {
 	for _, disk := range spec.GetDisks() {
@@ -57,11 +65,41 @@ func countMigrationDescriptors(spec *apiv1.VmSpec) int {
 }
 
 func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) error {
-	queueCount := countQueues(spec)
-	neededCount := descriptorsPerInstance + descriptorsPerNIC*len(spec.Nics) + descriptorsPerDisk*len(spec.ListStoreDisks()) + descriptorsPerQueue*queueCount +
-		migration.GetChannelCount(spec.MemoryBytes)
+	reservation := newReservation(spec)
 	b.admissionMutex.Lock()
 	defer b.admissionMutex.Unlock()
+	if err := b.checkAvailable(reservation.launchCount); err != nil {
+		return err
+	}
+	b.reservations.Store(directory, reservation)
+	return nil
+}
+
+// updateReservation follows a change of a running instance's disks. It can fail only if spec needs more descriptors.
+func (b *descriptorBudget) updateReservation(directory string, spec *apiv1.VmSpec) error {
+	updated := newReservation(spec)
+	b.admissionMutex.Lock()
+	defer b.admissionMutex.Unlock()
+	for {
+		value, exists := b.reservations.Load(directory)
+		if !exists {
+			return nil
+		}
+		previous := value.(descriptorReservation)
+		addedCount := updated.launchCount - previous.launchCount
+		if addedCount > 0 {
+			if err := b.checkAvailable(addedCount); err != nil {
+				return err
+			}
+		}
+		if updated.totalCount = max(previous.totalCount+addedCount, updated.kickCount); b.reservations.CompareAndSwap(directory, value, updated) {
+			return nil
+		}
+	}
+}
+
+// checkAvailable needs admissionMutex.
+func (b *descriptorBudget) checkAvailable(neededCount int) error {
 	var usedCount, migrationCount, instanceCount int
 	for _, value := range b.reservations.Range {
 		reservation := value.(descriptorReservation)
@@ -81,14 +119,13 @@ func (b *descriptorBudget) addReservation(directory string, spec *apiv1.VmSpec) 
 		return fmt.Errorf("%w: the VM needs %d file descriptors, and the agent uses %d of its limit of %d and keeps %d spare",
 			unix.EMFILE, neededCount, usedCount, limit.Cur, spareDescriptorCount)
 	}
-	b.reservations.Store(directory, descriptorReservation{totalCount: neededCount, kickCount: queueCount, migrationCount: countMigrationDescriptors(spec)})
 	return nil
 }
 
 // addAdoptedReservation reserves the retained descriptors of an instance that an earlier agent has admitted.
 func (b *descriptorBudget) addAdoptedReservation(directory string, spec *apiv1.VmSpec) {
-	queueCount := countQueues(spec)
-	reservation := descriptorReservation{totalCount: queueCount, kickCount: queueCount, migrationCount: countMigrationDescriptors(spec)}
+	reservation := newReservation(spec)
+	reservation.totalCount = reservation.kickCount
 	if _, exists := b.reservations.LoadOrStore(directory, reservation); !exists {
 		b.adoptedCount.Add(1)
 	}

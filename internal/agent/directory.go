@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/volume"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/virtio/vhostuser"
@@ -41,6 +42,10 @@ func (d *instanceDirectory) Create(assignment *nodepb.Assignment) error {
 		return err
 	}
 	return d.SaveAssignment(assignment)
+}
+
+func (d *instanceDirectory) UpdateReservation(spec *apiv1.VmSpec) error {
+	return d.descriptors.updateReservation(d.path, spec)
 }
 
 func (d *instanceDirectory) SaveAssignment(assignment *nodepb.Assignment) error {

@@ -46,12 +46,14 @@ func (i *Instance) changeDisks(grantNumber uint32, change func(context.Context, 
 			case !isSettled || grantNumber != i.assignment.GrantNumber:
 				return fmt.Errorf("the VM is moving or stopping, or has another grant than %d", grantNumber)
 			}
-			return change(ctx, plugger, func(updated *nodepb.Assignment) (err error) {
+			err := change(ctx, plugger, func(updated *nodepb.Assignment) (err error) {
 				if err = i.directory.SaveAssignment(updated); err == nil {
 					saved = updated
 				}
 				return err
 			})
+			// This releases the share of a disk that was removed, or never saved.
+			return errors.Join(err, i.directory.UpdateReservation(cmp.Or(saved, i.assignment).Spec))
 		},
 		done: func(err error) {
 			if i.assignment = cmp.Or(saved, i.assignment); isStarted {
@@ -75,6 +77,9 @@ func (i *Instance) addDisk(command *nodepb.AddDisk, done func(error)) {
 			}
 			index = len(spec.Disks)
 			spec.Disks, updated.Disks = append(spec.Disks, command.Spec), slices.Insert(updated.Disks, index, command.Assignment)
+			if err := i.directory.UpdateReservation(spec); err != nil {
+				return err
+			}
 			if _, err := i.volumes.AddVolume(spec.GetDiskSlot(index), command.Spec, command.Assignment); err != nil {
 				return err
 			}

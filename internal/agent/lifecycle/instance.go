@@ -39,6 +39,8 @@ type Directory interface {
 	GetPath() string
 	// Create fails if the host lacks the resources for assignment.
 	Create(assignment *nodepb.Assignment) error
+	// UpdateReservation fails if spec has a further disk, and the host lacks the resources for it.
+	UpdateReservation(spec *apiv1.VmSpec) error
 	SaveAssignment(assignment *nodepb.Assignment) error
 	LoadAssignment() (*nodepb.Assignment, error)
 	Remove() error

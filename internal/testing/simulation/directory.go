@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 
+	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/volume"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -64,6 +65,8 @@ func (b *backend) Create(assignment *nodepb.Assignment) error {
 	h.directories = append(h.directories, b.files)
 	return nil
 }
+
+func (b *backend) UpdateReservation(*apiv1.VmSpec) error { return nil }
 
 func (b *backend) SaveAssignment(assignment *nodepb.Assignment) error {
 	b.files.assignment = assignment

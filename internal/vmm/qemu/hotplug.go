@@ -83,6 +83,9 @@ func (i *instance) AddDisk(ctx context.Context, spec *apiv1.VmSpec, index int, s
 	if err != nil || hasDevice {
 		return err
 	}
+	if err := checkDescriptorLimit(spec, i.threads.pid); err != nil {
+		return err
+	}
 	if !hasSocket {
 		socket := object{"addr": object{"type": "unix", "data": object{"path": socketPath}}, "server": false}
 		name, value := getReconnectOption(i.version)

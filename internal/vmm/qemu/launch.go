@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
@@ -32,7 +33,7 @@ type launchPlan struct {
 
 // Launch implements vmm.Driver. After an error no process is left.
 func (m *monitor) Launch(ctx context.Context, config vmm.Config) (vmm.Instance, error) {
-	if err := cmp.Or(ValidateSpec(config.Spec), checkDescriptorLimit(config.Spec)); err != nil {
+	if err := cmp.Or(ValidateSpec(config.Spec), checkDescriptorLimit(config.Spec, 0)); err != nil {
 		return nil, err
 	}
 	// An open FIFO keeps the messages of a QEMU that exits at once.
@@ -168,16 +169,29 @@ func getDescriptorCount(spec *apiv1.VmSpec) int {
 }
 
 // checkDescriptorLimit refuses a QEMU that would run out of descriptors only when its guest starts the disks.
-func checkDescriptorLimit(spec *apiv1.VmSpec) error {
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return err
+// pid is that of a running QEMU, which keeps the limit of its launch, or zero.
+func checkDescriptorLimit(spec *apiv1.VmSpec, pid int) error {
+	limit, err := getDescriptorLimit(pid)
+	if count := getDescriptorCount(spec); err == nil && uint64(count) > limit {
+		return fmt.Errorf("%w: QEMU needs %d file descriptors, and the agent's hard limit is %d at its launch; raise it with LimitNOFILE or 'ulimit -Hn', and then start or migrate the VM",
+			vmm.ErrIncompatible, count, limit)
 	}
-	if count := getDescriptorCount(spec); uint64(count) > limit.Max {
-		return fmt.Errorf("%w: QEMU needs %d file descriptors, and the agent's hard limit is %d; raise it with LimitNOFILE or 'ulimit -Hn'",
-			vmm.ErrIncompatible, count, limit.Max)
+	return err
+}
+
+// getDescriptorLimit returns the limit that a new QEMU would get if pid is zero.
+func getDescriptorLimit(pid int) (uint64, error) {
+	if pid == 0 {
+		var limit unix.Rlimit
+		err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+		return limit.Max, err
 	}
-	return nil
+	running, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	limits, err := running.Limits()
+	return limits.OpenFiles, err
 }
 
 // startProcess starts QEMU in its own session. The QMP socket already listens,

@@ -30,6 +30,8 @@ type scriptedQEMU struct {
 	exitOutput *string
 	// events has the event, or nil, that precedes each of the next replies.
 	events []object
+	// diskSockets and diskDevices are the results of query-chardev and qom-list.
+	diskSockets, diskDevices []object
 }
 
 func (q *scriptedQEMU) takeEvent() (event object) {
@@ -68,7 +70,9 @@ func (q *scriptedQEMU) runCommand(command string) any {
 	case "query-migrate":
 		return object{"status": q.status, "ram": object{"remaining": q.remainingBytes}}
 	case "query-chardev":
-		return []object{}
+		return q.diskSockets
+	case "qom-list":
+		return q.diskDevices
 	case "migrate_cancel":
 		q.status, q.runState = statusCancelled, "running"
 	}

@@ -1,0 +1,40 @@
+package qemu
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	apiv1 "drainless/api/v1"
+	"drainless/internal/vmm"
+)
+
+func newHotplugInstance(t *testing.T, runState string) (*instance, *scriptedQEMU) {
+	i, q := newScriptedInstance(t)
+	i.machine = &apiv1.QemuMachine{HasDiskBridge: true}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.runState = runState
+	return i, q
+}
+
+func newSpecWithBridgeDisk(queueCount uint32) *apiv1.VmSpec {
+	return &apiv1.VmSpec{Disks: []*apiv1.DiskSpec{{QueueCount: 1, QueueDepth: 1024}, {QueueCount: queueCount, QueueDepth: 128, BridgeSlot: 1}}}
+}
+
+// QEMU keeps the limit of the agent that launched it, which can be below this agent's.
+func TestAddDiskIsRefusedAboveTheDescriptorLimitOfQEMU(t *testing.T) {
+	process := exec.CommandContext(t.Context(), "sleep", "600")
+	require.NoError(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() })
+	require.NoError(t, unix.Prlimit(process.Process.Pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 256, Max: 256}, nil))
+	i, q := newHotplugInstance(t, runStateRunning)
+	i.threads.pid = process.Process.Pid
+
+	require.ErrorIs(t, i.AddDisk(t.Context(), newSpecWithBridgeDisk(64), 1, "socket"), vmm.ErrIncompatible)
+	require.Empty(t, q.getChanges())
+	require.NoError(t, i.AddDisk(t.Context(), newSpecWithBridgeDisk(16), 1, "socket"))
+	require.Equal(t, []string{"chardev-add", "device_add"}, q.getChanges())
+}
