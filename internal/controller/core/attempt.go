@@ -157,17 +157,17 @@ func newStoredResult(result *apiv1.AttemptResult) *apiv1.AttemptResult {
 }
 
 // correctPause extends the pause to the guest's first step, if the source may have ended it at a disk's
-// start instead. The destination measures from Loaded, which precedes the release.
+// start, or at the discard of its copy, instead. The destination measures from Loaded, which precedes the release.
 func (a *attempt) correctPause() {
 	metrics, delayNs := a.Result.GetMetrics(), a.stored.ResumeDelayNs
-	if !ownership.IsHandedOver(a.stored) || metrics.GetCommitNs() == 0 || delayNs <= 0 || !a.Result.WasInDoubt && delayNs <= metrics.PauseNs {
+	if metrics.GetCommitNs() == 0 || delayNs <= 0 || !a.Result.WasInDoubt && delayNs <= metrics.PauseNs {
 		return
 	}
 	if missingNs := delayNs - metrics.CommitNs; missingNs > 0 {
 		edited := a.edit().Migration.Result.Metrics
 		edited.PauseNs, edited.CommitNs = metrics.PauseNs+missingNs, delayNs
 	}
-	if a.Result.Reason != "" { // Only a fence completes an attempt with a reason.
+	if ownership.IsHandedOver(a.stored) && a.Result.Reason != "" { // Only a fence completes an attempt with a reason.
 		writes.Set(a.writes, a.stored, &a.Result.Reason, "a replica's fence is at the destination's grant; the destination has reported the end of the pause")
 	}
 }

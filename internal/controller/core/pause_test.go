@@ -64,3 +64,19 @@ func TestForcedStopEndsAnAttemptThatAwaitsTheFirstStep(t *testing.T) {
 	c.WaitForVMState("vm", coretest.StateStopped)
 	require.Contains(t, c.WaitForMigrationState(coretest.MigrationCompleted).Result.Reason, "lower bound")
 }
+
+// After `migration resolve --restart`, the source abandons an attempt whose Commit can still arrive.
+func TestReportedPauseIncludesAResumeAfterTheSourceHasAbandonedTheAttempt(t *testing.T) {
+	const sourceReason = "the operator has discarded the released copy"
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.Hosts[0].EditResult = func(result *apiv1.AttemptResult) {
+		result.Outcome, result.Reason, result.WasInDoubt = apiv1.AttemptOutcome_ATTEMPT_OUTCOME_ABANDONED, sourceReason, true
+	}
+	c.Hosts[1].ResumeDelay = slowResumeDuration
+	c.StartMigration("vm", "host-1")
+	result := c.WaitForMigrationState(coretest.MigrationCompleted).Result
+	require.GreaterOrEqual(t, time.Duration(result.Metrics.PauseNs), slowResumeDuration)
+	require.Less(t, time.Duration(result.Metrics.PauseNs), slowResumeDuration+time.Second)
+	require.Equal(t, sourceReason, result.Reason)
+}
