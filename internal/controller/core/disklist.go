@@ -47,6 +47,9 @@ func (c *Core) AttachDisk(request *apiv1.AttachDiskRequest) (Query[*apiv1.Vm], e
 		if err != nil {
 			return err
 		}
+		if v.IsActive && c.getOwnerReport(v).GetGuestState() == apiv1.GuestState_GUEST_STATE_SUSPENDED {
+			return apicall.NewStateError("VM %q is suspended, and would not find the disk when it wakes; `vm migrate %[1]s` wakes it, or attach the disk after `vm stop %[1]s --force`", v.Spec.Name)
+		}
 		spec := newSpecWithDisk(v, d, request)
 		if err := c.validateSpecLimits(withoutGroup(spec)); err != nil {
 			return err

@@ -96,3 +96,17 @@ func TestVMOfAnEarlierReleaseGetsItsBridgeAtItsNextStart(t *testing.T) {
 	_, err := attachSpareDisk(c)
 	require.NoError(t, err)
 }
+
+func TestSuspendedGuestGetsADiskOnlyAfterItWakes(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	vmID := c.GetVM("vm").Spec.Id
+	c.Hosts[0].SetGuestState(vmID, apiv1.GuestState_GUEST_STATE_SUSPENDED)
+	c.WaitForVMState("vm", apiv1.VmState_VM_STATE_SUSPENDED)
+	coretest.RequireRefusal(c, (*core.Core).AttachDisk, &apiv1.AttachDiskRequest{Name: "vm", DiskName: "spare"}, codes.FailedPrecondition, "vm migrate vm")
+	requireDiskCount(c, 1)
+
+	c.Hosts[0].SetGuestState(vmID, apiv1.GuestState_GUEST_STATE_UNSPECIFIED)
+	c.WaitForVMState("vm", coretest.StateRunning)
+	_, err := attachSpareDisk(c)
+	require.NoError(t, err)
+}

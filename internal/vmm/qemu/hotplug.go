@@ -86,6 +86,12 @@ func (i *instance) AddDisk(ctx context.Context, spec *apiv1.VmSpec, index int, s
 	if err := checkDescriptorLimit(spec, i.threads.pid); err != nil {
 		return err
 	}
+	// The wake-up resets the chipset, which drops the hot-plug event.
+	if runState, err := i.getRunState(ctx); err != nil {
+		return err
+	} else if runState == runStateSuspended {
+		return errors.New("a guest that is suspended to RAM would not find the disk; `vm migrate` wakes it")
+	}
 	if !hasSocket {
 		socket := object{"addr": object{"type": "unix", "data": object{"path": socketPath}}, "server": false}
 		name, value := getReconnectOption(i.version)

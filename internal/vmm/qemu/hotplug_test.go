@@ -38,3 +38,9 @@ func TestAddDiskIsRefusedAboveTheDescriptorLimitOfQEMU(t *testing.T) {
 	require.NoError(t, i.AddDisk(t.Context(), newSpecWithBridgeDisk(16), 1, "socket"))
 	require.Equal(t, []string{"chardev-add", "device_add"}, q.getChanges())
 }
+
+func TestAddDiskIsRefusedForASuspendedGuest(t *testing.T) {
+	i, q := newHotplugInstance(t, runStateSuspended)
+	require.ErrorContains(t, i.AddDisk(t.Context(), newSpecWithBridgeDisk(1), 1, "socket"), "suspended")
+	require.Empty(t, q.getChanges())
+}
