@@ -136,6 +136,19 @@ func (i *instance) RemoveDisk(ctx context.Context, spec *apiv1.VmSpec, index int
 	return vmm.ErrDiskInUse
 }
 
+// checkPendingRemovals fails a migration whose destination would create a disk that the guest has released.
+// The next RemoveDisk ends that state. Without a pending removal it sends no command.
+func (i *instance) checkPendingRemovals(ctx context.Context) error {
+	for id := range i.removalHolders.Range {
+		if _, hasDevice, err := i.findDisk(ctx, id.(string)); err != nil {
+			return err
+		} else if !hasDevice {
+			return fmt.Errorf("the guest has released device %s, and can move once `vm detach` of that disk has completed", id)
+		}
+	}
+	return nil
+}
+
 // startRemovalHolder precedes a request that QEMU keeps until the guest answers or resets.
 func (i *instance) startRemovalHolder(ctx context.Context, id string) error {
 	if _, exists := i.removalHolders.Load(id); exists || i.duplicateDiskSockets == nil {

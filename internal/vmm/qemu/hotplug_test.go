@@ -44,3 +44,27 @@ func TestAddDiskIsRefusedForASuspendedGuest(t *testing.T) {
 	require.ErrorContains(t, i.AddDisk(t.Context(), newSpecWithBridgeDisk(1), 1, "socket"), "suspended")
 	require.Empty(t, q.getChanges())
 }
+
+func TestDiskThatTheGuestHasReleasedFailsAttemptsUntilItsRemoval(t *testing.T) {
+	i, q := newHotplugInstance(t, runStateRunning)
+	i.outgoing.sink = func(...[]byte) error { return nil }
+	spec := newSpecWithBridgeDisk(1)
+	id := getDiskID(spec, 1)
+	setDiskParts := func(sockets, devices []object) {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.diskSockets, q.diskDevices = sockets, devices
+	}
+	i.removalHolders.Store(id, func() {})
+	setDiskParts([]object{{"label": id}}, []object{{"name": id}})
+	require.NoError(t, i.outgoing.sendGuestState(t.Context()), "a request that the guest ignores must not block a drain")
+
+	setDiskParts([]object{{"label": id}}, nil)
+	require.ErrorContains(t, i.outgoing.sendGuestState(t.Context()), "has released")
+	_, err := i.StartOutgoing(t.Context(), nil)
+	require.ErrorContains(t, err, "has released")
+
+	setDiskParts(nil, nil)
+	require.NoError(t, i.RemoveDisk(t.Context(), spec, 1))
+	require.NoError(t, i.outgoing.sendGuestState(t.Context()))
+}

@@ -379,6 +379,9 @@ func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outg
 	if err := i.waitUntilResumed(ctx); err != nil {
 		return nil, err
 	}
+	if err := i.checkPendingRemovals(ctx); err != nil {
+		return nil, err
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.outgoing != nil && !i.outgoing.hasEnded.Load() {
