@@ -68,3 +68,25 @@ func TestDiskThatTheGuestHasReleasedFailsAttemptsUntilItsRemoval(t *testing.T) {
 	require.NoError(t, i.RemoveDisk(t.Context(), spec, 1))
 	require.NoError(t, i.outgoing.sendGuestState(t.Context()))
 }
+
+func TestRingSizeThatNoDiskRevealsIsAssumedToBeFixed(t *testing.T) {
+	deepDisk, shallowDisk := &apiv1.DiskSpec{QueueDepth: 1024}, &apiv1.DiskSpec{QueueDepth: 128}
+	for name, test := range map[string]struct {
+		version      version
+		disks        []*apiv1.DiskSpec
+		expectedSize uint32
+	}{
+		"only deep disks":        {version{10, 0}, []*apiv1.DiskSpec{deepDisk, {QueueDepth: 600}}, 1024},
+		"attached shallow disk":  {version{10, 0}, newSpecWithBridgeDisk(1).Disks, 1024},
+		"inspected shallow disk": {version{10, 0}, []*apiv1.DiskSpec{deepDisk, shallowDisk}, 0},
+		"exact version":          {version{11, 1}, []*apiv1.DiskSpec{deepDisk}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			i, _ := newHotplugInstance(t, runStatePrelaunch)
+			i.version = test.version
+			plan := launchPlan{Config: vmm.Config{Spec: &apiv1.VmSpec{Disks: test.disks}}, machine: &apiv1.QemuMachine{}}
+			require.NoError(t, i.inspectRingSizes(t.Context(), plan))
+			require.Equal(t, test.expectedSize, i.machine.MinRingSize)
+		})
+	}
+}

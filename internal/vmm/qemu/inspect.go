@@ -17,6 +17,9 @@ import (
 // machineFileName has the encoded result of GetMachine.
 const machineFileName = "qemu.machine"
 
+// maxRingSize is the largest ring that QEMU offers.
+const maxRingSize = 1024
+
 // Describe implements vmm.Instance.
 func (i *instance) Describe() []byte {
 	machine := proto.CloneOf(i.machine)
@@ -145,5 +148,15 @@ func (i *instance) inspectRingSizes(ctx context.Context, plan launchPlan) error 
 			i.machine.MinRingSize = max(i.machine.MinRingSize, queue.Size)
 		}
 	}
+	i.assumeFixedRingSize(plan.Spec)
 	return nil
+}
+
+// assumeFixedRingSize covers hot-plugged disks, which cannot be inspected. If each disk of the root bus asks for
+// maxRingSize, none reveals whether QEMU ignores queue-size. Too large a MinRingSize fails no migration.
+func (i *instance) assumeFixedRingSize(spec *apiv1.VmSpec) {
+	isRevealing := func(disk *apiv1.DiskSpec) bool { return disk.BridgeSlot == 0 && disk.GetRingSize() < maxRingSize }
+	if !i.version.isAtLeast(11, 1) && !slices.ContainsFunc(spec.Disks, isRevealing) {
+		i.machine.MinRingSize = maxRingSize
+	}
 }

@@ -205,6 +205,7 @@ func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, disca
 	if err := cmp.Or(i.loadMachine(ctx, config.Spec), i.inspectVersion(ctx)); err != nil {
 		return err
 	}
+	i.assumeFixedRingSize(config.Spec) // The machine that release 0.4.0 has saved lacks it.
 	i.hasMissedDisconnect, i.hasKeptDisks = config.HasMissedDisconnect, config.HasKeptDisks
 	if err := i.takeOverProcess(ctx, discarded); err != nil {
 		return err
