@@ -36,7 +36,9 @@ func (i *inventory) addPage(page *apiv1.RecordPage) error {
 		case *record.Disk:
 			i.diskNames[value.Id] = value.Name
 		case *record.Tombstone:
-			i.diskNames[value.Id] = ""
+			if _, hasRecord := i.diskNames[value.Id]; !hasRecord { // A withdrawn tombstone can be beside one.
+				i.diskNames[value.Id] = ""
+			}
 		}
 	}
 	return nil

@@ -141,8 +141,10 @@ func (c *Core) ensureDeletedCopyEnds(placeholder *vm, h *host) bool {
 			return false
 		}
 		if specs, assignments := reply.Assignment.GetSpec().GetDisks(), reply.Assignment.GetDisks(); len(specs) > 0 && len(assignments) > 0 {
-			first := c.disks[specs[0].Id]
-			if first != nil && first.ledger.GetRecordedNumber() < report.GrantNumber && c.isGrantOfCopy(assignments[0].Grant, first.Id, h, report) {
+			firstID := specs[0].Id
+			first := c.disks[firstID]
+			mayBeLater := first != nil && first.ledger.GetRecordedNumber() < report.GrantNumber || first == nil && c.tombstones.Get(firstID).GetIsWithdrawn()
+			if mayBeLater && c.isGrantOfCopy(assignments[0].Grant, firstID, h, report) {
 				return false
 			}
 		}

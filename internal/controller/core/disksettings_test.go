@@ -44,4 +44,7 @@ func TestRunningVMHasTheRecordedLimitAfterARestore(t *testing.T) {
 	c.Sleep(time.Minute)
 	require.Zero(t, c.GetVM("vm").Spec.Disks[0].MaxIops)
 	require.Zero(t, getAppliedIOPS())
+	c.StartMigration("vm", "host-1")
+	c.WaitUntil("the VM is on host-1", func() bool { return c.GetVM("vm").Host == "host-1" })
+	require.Zero(t, getAppliedIOPS())
 }

@@ -143,6 +143,11 @@ func (c *Core) Start(now time.Time) {
 }
 
 func (c *Core) addTombstone(id uint64, absentStores ...string) {
+	if known := c.tombstones.Get(id); known != nil {
+		edited := writes.Edit(c.writes, known)
+		edited.AbsentStores, edited.IsWithdrawn = absentStores, false
+		return
+	}
 	c.tombstones.Add(&record.Tombstone{Id: id, CreateUnixNs: c.clock.Now().UnixNano(), AbsentStores: absentStores})
 }
 
@@ -154,4 +159,7 @@ func (c *Core) hasAbsentStore(tombstone *record.Tombstone) bool {
 	})
 }
 
-func (c *Core) hasTombstone(id uint64) bool { return c.tombstones.Get(id) != nil }
+func (c *Core) hasTombstone(id uint64) bool {
+	tombstone := c.tombstones.Get(id)
+	return tombstone != nil && !tombstone.IsWithdrawn
+}

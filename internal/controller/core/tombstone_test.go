@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/knownissue"
 )
 
 func TestTombstoneOfADiskWaitsForItsAbsentStore(t *testing.T) {
@@ -34,4 +36,53 @@ func TestTombstoneOfADiskWaitsForItsAbsentStore(t *testing.T) {
 	c.WaitUntil("the node has deleted its replica", func() bool { return !absent.HasReplica(diskID, 0) })
 	rotate()
 	require.Len(t, coretest.ListRecords[*record.Tombstone](c), 2)
+}
+
+// reviveDeletedDisk returns a backup in which the disk of the running VM "vm" is deleted. No store node has had that deletion.
+func reviveDeletedDisk(t *testing.T) (c *coretest.Cluster, laterBackup map[string][]byte, started *apiv1.Vm) {
+	c = coretest.NewCluster(t, 1, 1, 3)
+	c.CreateVM("vm", "host-0")
+	c.WaitForRedundancy()
+	c.StopAndWait("vm")
+	earlierBackup := c.TakeSnapshot()
+	c.SwitchStores(c.Stores, nil)
+	c.Sleep(time.Second)
+	coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", DeleteDisks: true})
+	laterBackup = c.TakeSnapshot()
+	c.RestoreEtcd(earlierBackup)
+	c.SwitchStores(nil, c.Stores)
+	c.WaitForRedundancy()
+	return c, laterBackup, c.StartVM("vm", "host-0")
+}
+
+func TestRestoredTombstoneSparesADiskWhoseDeletionHadNoQuorum(t *testing.T) {
+	c, laterBackup, started := reviveDeletedDisk(t)
+	c.RestoreEtcd(laterBackup)
+	c.Sleep(10 * time.Second)
+	diskID := vdisk.ID(started.Spec.Disks[0].Id)
+	for _, s := range c.Stores {
+		require.True(t, s.HasReplica(diskID, 0))
+	}
+	c.RequireRunningHosts(started, "host-0")
+
+	// The repeated deletion also reaches a node that returns later.
+	c.Stores[0].Kill()
+	coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
+	c.RestoreEtcd(c.TakeSnapshot())
+	c.Stores[0].Start()
+	c.WaitUntil("the node has deleted its replica", func() bool { return !c.Stores[0].HasReplica(diskID, 0) })
+}
+
+func TestRestoredTombstoneSparesADiskWhoseConnectedNodesMissedTheDeletion(t *testing.T) {
+	c, laterBackup, started := reviveDeletedDisk(t)
+	// That is the tombstone of a leader that had yet to notice the outage, or of release 0.4.0.
+	change := record.Encode(&record.Tombstone{Id: started.Spec.Disks[0].Id})
+	laterBackup[change.Key] = change.Value
+	c.RestoreEtcd(laterBackup)
+	c.Sleep(10 * time.Second)
+	var violation error
+	if !c.Stores[0].HasReplica(vdisk.ID(started.Spec.Disks[0].Id), 0) {
+		violation = errors.New("the disk of a running VM was deleted")
+	}
+	knownissue.ExpectFailure(t, "restored-tombstone-without-absent-stores", violation)
 }

@@ -566,7 +566,9 @@ type Tombstone struct {
 	Id           uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	CreateUnixNs int64                  `protobuf:"varint,2,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
 	// absent_stores are the members of a disk that were disconnected at its deletion.
-	AbsentStores  []string `protobuf:"bytes,3,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
+	AbsentStores []string `protobuf:"bytes,3,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
+	// is_withdrawn is set by a restore if the deletion may have reached no quorum. Such a tombstone deletes nothing.
+	IsWithdrawn   bool `protobuf:"varint,4,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *Tombstone) GetAbsentStores() []string {
 		return x.AbsentStores
 	}
 	return nil
+}
+
+func (x *Tombstone) GetIsWithdrawn() bool {
+	if x != nil {
+		return x.IsWithdrawn
+	}
+	return false
 }
 
 type Controller struct {
@@ -826,11 +835,12 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\fConsoleInput\x12,\n" +
 	"\x12start_grant_number\x18\x01 \x01(\rR\x10startGrantNumber\x12*\n" +
 	"\x0eaccepted_bytes\x18\x02 \x01(\rH\x00R\racceptedBytes\x88\x01\x01B\x11\n" +
-	"\x0f_accepted_bytes\"f\n" +
+	"\x0f_accepted_bytes\"\x89\x01\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12#\n" +
-	"\rabsent_stores\x18\x03 \x03(\tR\fabsentStores\"\x88\x02\n" +
+	"\rabsent_stores\x18\x03 \x03(\tR\fabsentStores\x12!\n" +
+	"\fis_withdrawn\x18\x04 \x01(\bR\visWithdrawn\"\x88\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/vdisk"
 )
 
 const restoredWaveReason = "the controllers' records were restored or confirmed, and may lack its later progress"
@@ -29,6 +30,10 @@ func MarkRestored(value Record) bool {
 		value.MayHaveMissedRecovery = true
 	case *Snapshot:
 		value.IsRestored = true
+	case *Tombstone:
+		// The records of an earlier backup may have used the absent replicas since.
+		value.IsWithdrawn = len(value.AbsentStores) >= vdisk.Quorum
+		return value.IsWithdrawn
 	case *Wave:
 		if value.Drain.GetEndUnixNs() == 0 && value.State != apiv1.WaveState_WAVE_STATE_ABORTED {
 			value.State, value.Reason, value.IsAlsoPaused = apiv1.WaveState_WAVE_STATE_ABORTED, restoredWaveReason, false

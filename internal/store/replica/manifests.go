@@ -52,17 +52,17 @@ func (s *segment) loadManifests() []*nodepb.SnapshotManifest {
 	return stored.Manifests
 }
 
-// saveManifests adds to the stored manifests, and drops each one whose cut the replica lacks. It returns the result.
+// saveManifests adds to or replaces the stored manifests, and drops each one whose cut the replica lacks. It returns the result.
 func (s *segment) saveManifests(added []*nodepb.SnapshotManifest) (kept []*nodepb.SnapshotManifest, err error) {
 	stored := s.loadManifests()
-	candidates := slices.Concat(stored, added)
+	candidates := slices.Concat(added, stored)
 	for _, cut := range s.cuts.all {
 		if manifest := findManifest(candidates, uint64(cut.Snapshot)); manifest != nil && !s.isDeleted {
 			kept = append(kept, manifest)
 		}
 	}
 	switch key := getManifestKey(s.key.Disk); {
-	case slices.Equal(kept, stored):
+	case slices.EqualFunc(kept, stored, func(a, b *nodepb.SnapshotManifest) bool { return proto.Equal(a, b) }):
 	case len(kept) == 0:
 		s.node.deleteObsoleteKey(key)
 	default:

@@ -2,6 +2,7 @@ package storetest_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,6 +49,14 @@ func TestManifestIsReportedOnceDurableAndEndsWithItsCut(t *testing.T) {
 	reports = f.exchangeManifests(session, &nodepb.ExchangeManifests{RequestedCutIds: []uint64{1, 2}})
 	require.Len(t, reports[0].Manifests, 1)
 	require.Equal(t, "daily", reports[0].Manifests[0].Name)
+
+	renaming := &nodepb.ExchangeManifests{Manifests: []*nodepb.SnapshotManifest{{CutId: 1, Name: "daily-1"}}}
+	f.exchangeManifests(session, renaming)
+	reports = f.exchangeManifests(session, &nodepb.ExchangeManifests{RequestedCutIds: []uint64{1}})
+	require.Equal(t, "daily-1", reports[0].Manifests[0].Name)
+	f.RunFor(5 * time.Second)
+	f.takeSnapshotReports(session) // A delayed report is without the manifest.
+	require.Empty(t, f.exchangeManifests(session, renaming), "a report would make the controller send it again")
 
 	f.deleteSnapshot(1, 0)
 	require.Empty(t, f.takeSnapshotReports(session)[0].Snapshots)

@@ -77,8 +77,8 @@ func (l *Ledger) applyDecision(purpose Purpose) error {
 	l.updateConfigurationDeadline()
 	facts := l.collectFacts(l.lastSurvey)
 	if purpose == ForDeletion && l.disk.MayLackRecoveries && !facts.IsReconciled {
-		// The owner's report has confirmed the disk's user, but only the replicas know its later snapshots.
-		facts.AwaitsVoter = l.disk.FindAbsentVoter() != ""
+		// The owner's report has confirmed the disk's user, but only the replicas know its later snapshots. No timeout gives those up.
+		facts.AwaitsVoter = l.disk.FindUnconfirmedVoter() != ""
 	}
 	decision := facts.Decide(purpose)
 	if decision.NeedsSurvey {
@@ -140,7 +140,8 @@ func (l *Ledger) describeBlocker(blocker Blocker, survey *holderSurvey) error {
 	case RecoveryUnknown:
 		return apicall.NewStateError("%s", l.config.Storage.DescribeGenerationWait(d))
 	case VoterAbsent:
-		return apicall.NewStateError("the records were restored, and only its replicas know who uses disk %q: no segment has a quorum; start store node %s, or run `store confirm-down %[2]s`", d.Name, d.FindAbsentVoter())
+		return apicall.NewStateError("the records were restored, and only its replicas know who uses disk %q: no segment has a quorum; start store node %s, or run `store confirm-down %[2]s`",
+			d.Name, cmp.Or(d.FindAbsentVoter(), d.FindUnconfirmedVoter()))
 	case NoQuorum:
 		return apicall.NewStateError("only a quorum of its replicas knows who uses disk %q, and %s; %s", d.Name, cmp.Or(d.DescribeWait(), "too few of them vote"), QuorumRemedy)
 	case StoreUnresponsive:

@@ -107,16 +107,24 @@ func (d *Disk) IsChangingConfiguration() bool {
 	})
 }
 
-// mayReturn reports whether s is disconnected, and nobody has given it up.
-func (s *Store) mayReturn() bool {
-	return !s.IsConnected() && !s.isDead && !s.IsRemoved && !s.IsConfirmedDown
+// isUnconfirmedAbsence reports whether s is disconnected, and no operator has given it up.
+func (s *Store) isUnconfirmedAbsence() bool {
+	return !s.IsConnected() && !s.IsRemoved && !s.IsConfirmedDown
 }
 
+// mayReturn reports whether s is disconnected, and nobody has given it up.
+func (s *Store) mayReturn() bool { return s.isUnconfirmedAbsence() && !s.isDead }
+
 // FindAbsentVoter returns the name of a store node of d that is disconnected and may return, or "".
-func (d *Disk) FindAbsentVoter() string {
+func (d *Disk) FindAbsentVoter() string { return d.findVoter((*Store).mayReturn) }
+
+// FindUnconfirmedVoter is FindAbsentVoter that includes a node which is only dead by Config.DeadAfter.
+func (d *Disk) FindUnconfirmedVoter() string { return d.findVoter((*Store).isUnconfirmedAbsence) }
+
+func (d *Disk) findVoter(isMatch func(*Store) bool) string {
 	for _, g := range d.groups {
 		for _, r := range g.getVoters() {
-			if r.store.mayReturn() {
+			if isMatch(r.store) {
 				return r.store.Name
 			}
 		}

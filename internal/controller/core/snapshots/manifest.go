@@ -3,6 +3,7 @@ package snapshots
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
@@ -55,7 +56,7 @@ func (m *Manager) listManifestHolders(diskID, cutID uint64) []string {
 	})
 }
 
-// reconcileManifests sends the replica of report the manifests that it lacks, and asks for those of unknown cuts.
+// reconcileManifests sends the replica of report the manifests that it may lack, and asks for those of unknown cuts.
 func (m *Manager) reconcileManifests(session *storeSession, report *nodepb.SnapshotReport) {
 	if report.Index != 0 {
 		return
@@ -66,7 +67,7 @@ func (m *Manager) reconcileManifests(session *storeSession, report *nodepb.Snaps
 		case s == nil:
 		case s.isUnknown:
 			m.requestManifest(report.DiskId, listed.Id)
-		case s.IsReady && !listed.HasManifest && m.config.IsFeatureEnabled(feature.SnapshotManifests):
+		case s.IsReady && (!listed.HasManifest || s.isRenamed()) && m.config.IsFeatureEnabled(feature.SnapshotManifests):
 			lacking = append(lacking, buildManifest(s))
 		case s.AwaitsManifest && !slices.ContainsFunc(s.Disks, func(saved *record.SnapshotDisk) bool {
 			return len(m.listManifestHolders(saved.Id, s.CutId)) < vdisk.Quorum
@@ -135,8 +136,13 @@ func (m *Manager) chooseAdoptedName(manifest *nodepb.SnapshotManifest) string {
 		return manifest.Name
 	}
 	const maxPrefixBytes = 46 // A name has at most 63 bytes.
-	return manifest.Name[:min(len(manifest.Name), maxPrefixBytes)] + "-" + vdisk.SnapshotID(manifest.CutId).String()
+	return manifest.Name[:min(len(manifest.Name), maxPrefixBytes)] + formatNameSuffix(manifest.CutId)
 }
+
+func formatNameSuffix(cutID uint64) string { return "-" + vdisk.SnapshotID(cutID).String() }
+
+// isRenamed reports whether a replica's manifest may have the name that s had before its adoption, which a later snapshot can have too.
+func (s *snapshot) isRenamed() bool { return strings.HasSuffix(s.Name, formatNameSuffix(s.CutId)) }
 
 // maxManifestDiskCount is above the disks of any VM. It bounds the record that a node's report can cause.
 const maxManifestDiskCount = 256

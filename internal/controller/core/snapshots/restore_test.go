@@ -100,6 +100,22 @@ func TestForcedDeletionOfAVMKeepsTheSnapshotsOfLateStoreNodes(t *testing.T) {
 	requireReadable(c, "daily", "vm-0")
 }
 
+func TestDeletionAfterARestoreWaitsForDeadStoreNodes(t *testing.T) {
+	c, backup := newClusterWithBackup(t)
+	takeDailySnapshot(c)
+	c.StopAndWait("vm")
+	c.SwitchStores(c.Stores, nil)
+	c.RestoreEtcd(backup)
+	c.Sleep(2 * coretest.StoreDeadAfter)
+	c.DeleteKeepingDisks("vm")
+	_, err := coretest.Call(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "vm-0"})
+	require.ErrorContains(t, err, "store confirm-down")
+	for _, s := range c.Stores {
+		coretest.MustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: s.Name})
+	}
+	coretest.MustCall(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "vm-0"})
+}
+
 func TestSnapshotIsNotReadyBeforeAQuorumHasItsManifest(t *testing.T) {
 	c, _ := newClusterWithBackup(t)
 	c.Stores[0].IgnoresManifests, c.Stores[1].IgnoresManifests = true, true
@@ -136,6 +152,31 @@ func TestLaterSnapshotGetsASuffixIfTheBackupHasItsName(t *testing.T) {
 	requireReadable(c, "daily-"+cutID.String(), "vm-0")
 	_, err := requestSnapshotGrant(c, "daily", "vm-0")
 	require.ErrorContains(t, err, "may have been deleted")
+}
+
+func TestSuffixOfAnAdoptedSnapshotOutlastsASecondRestore(t *testing.T) {
+	c, earlierBackup := newClusterWithBackup(t)
+	takeDailySnapshot(c)
+	backup := c.TakeSnapshot()
+	deleteSnapshot(c, "daily")
+	takeDailySnapshot(c)
+	c.Stores[0].Kill()
+	restoreAndSettle(c, backup)
+	c.Stores[0].Start()
+	deleteSnapshot(c, "daily")
+	takeDailySnapshot(c)
+	c.Sleep(5 * time.Second)
+	listCreationTimes := func() map[string]int64 {
+		times := map[string]int64{}
+		for _, listed := range listSnapshots(c) {
+			times[listed.Name] = listed.CreateUnixNs
+		}
+		return times
+	}
+	expected := listCreationTimes()
+	require.Len(t, expected, 2)
+	restoreAndSettle(c, earlierBackup)
+	require.Equal(t, expected, listCreationTimes())
 }
 
 func TestLaterSnapshotFollowsItsDiskThroughAnAdoption(t *testing.T) {
