@@ -1,6 +1,7 @@
 package storetest_test
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/storetest"
+	"drainless/internal/testing/knownissue"
 )
 
 // newPagedFixture returns an owner that has written 1 to the first block of each of two chunks.
@@ -161,4 +163,21 @@ func TestGenerationReturnsNoOlderVersionFromBeneathAnUnreadableChunk(t *testing.
 			})
 		}
 	}
+}
+
+func TestGenerationCompletesIfItsSeedNoticesLostIndexPagesLate(t *testing.T) {
+	f, o := newPagedFixture(t)
+	o.host.Crash()
+	f.RunFor(quietPeriod)
+	f.wipeNode(1)
+	f.wipeNode(2)
+	require.True(t, f.Nodes[0].FileSystem.CorruptIndexPages(f.Nodes[0].Engine, f.disk.GetKey(0), 0))
+	require.False(t, f.hasUnreadableChunk(0))
+	f.recoverSegment(0b001, 0, 1, 2)
+	var violation error
+	if !f.RunUntil(scriptTimeout, func() bool { return f.getReport(1).IsVoting && f.getReport(2).IsVoting }) {
+		require.True(t, f.getReport(0).HasUnreadableChunks)
+		violation = errors.New("the members do not vote until a second recovery")
+	}
+	knownissue.ExpectFailure(t, "recover-waits-for-unnoticed-lost-chunk", violation)
 }
