@@ -23,7 +23,7 @@ import (
 //     them for a save, so no device may run on such a connection.
 //   - When the agent ends, it keeps the connections of a paused domain, and accepts the reconnects of a running one.
 const (
-	domainHolderName = "drainless-socket-holder"
+	domainHolderName = "drainless-domain-holder"
 	sampleInterval   = 20 * time.Millisecond
 	// minStalledSampleCount tells a frozen agent from a busy one.
 	minStalledSampleCount = 5
