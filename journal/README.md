@@ -5,9 +5,11 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 ## bugs/agent
 
 - [A destination whose agent had restarted in pre-copy still blocked cold starts](bugs/agent/agent-restart-leaves-grant-unanswered.md)
+- [One VM's bulk writes cut all pre-copies of its host to about 20 MiB/s](bugs/agent/bulk-writer-starves-precopy.md)
 - [Cancelling a failed attempt ignored its retry](bugs/agent/cancel-ignores-open-retry.md)
 - [`migration cancel` succeeded for a VM that had moved or was lost](bugs/agent/cancel-of-abandoned-attempt-succeeds.md)
 - [A changed header left the replicas of a block different](bugs/agent/changed-header-on-replay.md)
+- [The memory channels add a round trip to the pause](bugs/agent/channels-add-round-trip-to-pause.md)
 - [A panicked guest was paused in every attempt to an old host](bugs/agent/crashed-guest-cannot-move-to-old-host.md)
 - [A damaged record was reported as a restore of the controllers](bugs/agent/damaged-record-blocks-stop-and-restart.md)
 - [A damaged record and a silent VMM made the agent kill the only copy](bugs/agent/damaged-record-destroys-guest.md)
@@ -35,6 +37,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An import that 58714f6 ended stayed incomplete](bugs/agent/import-finished-under-old-leader-blocks-vm.md)
 - [A guest that powered off after the timeout of its reboot stayed stopped](bugs/agent/late-power-off-ends-reboot.md)
 - [Later VMs took the descriptors of a booting guest's queues](bugs/agent/late-queues-exhaust-agent-descriptors.md)
+- [Draining many hosts onto a few stalls the guests that already run there](bugs/agent/many-to-few.md)
 - [A migration turned a failed stop or reboot into a success](bugs/agent/migration-hides-failed-stop.md)
 - [After a restore, a running VM was shown as lost](bugs/agent/moved-vm-shown-as-lost.md)
 - [A guest that powered off on an old host was booted again](bugs/agent/old-host-restarts-powered-off-guest.md)
@@ -45,6 +48,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A disk with a queue depth of 1 crashed its agent](bugs/agent/queue-depth-one-crashes-agent.md)
 - [A reboot stopped a VM that could not start again](bugs/agent/reboot-leaves-vm-stopped.md)
 - [A reboot left a VM lost on an upgraded agent with a low descriptor limit](bugs/agent/reboot-stops-vm-on-upgraded-full-agent.md)
+- [A reload hung every disk if the runtime directory was a link to a long path](bugs/agent/reload-behind-short-link-hangs-disks.md)
 - [A reload through a symbolic link hung every disk](bugs/agent/reload-by-other-path-hangs-disks.md)
 - [A reload that failed after its commit point left no agent](bugs/agent/reload-with-bad-setting-ends-both-agents.md)
 - [The leader killed a VM that a refused attempt had moved after all](bugs/agent/repeated-refused-attempt-kills-vm.md)
@@ -65,6 +69,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 
 ## bugs/controller
 
+- [An override apart from the peer leaves a stop token valid](bugs/controller/accepted-copy-leaves-stop-token-valid.md)
 - [An added controller can still exit once](bugs/controller/added-controller-asks-empty-peer.md)
 - [One of two added controllers exited](bugs/controller/added-controller-exits.md)
 - [`disk adopt` stranded a segment whose nodes were down](bugs/controller/adopt-with-nodes-down-strands-segment.md)
@@ -73,6 +78,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An adopted VM lost `--auto-restart`](bugs/controller/adopted-vm-loses-auto-restart.md)
 - [An adopted VM lost its settings](bugs/controller/adoption-loses-settings.md)
 - [One `vm attach` crashed each controller in turn](bugs/controller/attach-to-diskless-vm-crashes-controllers.md)
+- [After two confirmations, `controller backup` claimed that writes were lost](bugs/controller/backup-refusal-claims-lost-writes.md)
 - [`controller backup` replaced a file that was no backup](bugs/controller/backup-replaces-any-file.md)
 - [After a confirmation, `controller backup` replaced a later backup](bugs/controller/backup-replaces-later-backup.md)
 - [`controller backup` replaced a symbolic link or a FIFO](bugs/controller/backup-replaces-symlink-or-fifo.md)
@@ -84,6 +90,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A controller's snapshot killed a running VM](bugs/controller/controller-snapshot-kills-running-vm.md)
 - [A controller that had once run alone stayed a second leader](bugs/controller/controller-with-own-etcd-second-leader.md)
 - [The current records refused nodes that outdated ones had admitted](bugs/controller/current-records-refuse-node.md)
+- [After a restore, a timeout let `disk delete` remove a disk with a snapshot](bugs/controller/dead-store-timeout-allows-deletion.md)
 - [`vm delete --delete-disks` deleted a disk whose detachment was pending](bugs/controller/delete-disks-deletes-detaching-disk.md)
 - [After a restore, a disk could be deleted with its later snapshots](bugs/controller/delete-removes-unknown-snapshots.md)
 - [A deposed leader answered from its old records](bugs/controller/deposed-leader-answers-from-old-records.md)
@@ -109,6 +116,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Two foreign store nodes stop the API while the cluster's own have an earlier release](bugs/controller/foreign-stores-stop-the-api-during-upgrade.md)
 - [Two foreign store nodes stopped the API of intact records](bugs/controller/foreign-stores-stop-the-api.md)
 - [A restored controller trusted a voter that had forgotten its promise](bugs/controller/forgotten-promise-after-restore.md)
+- [A controller that was given up is not refused if all start together](bugs/controller/given-up-controller-joins-without-leader.md)
 - [Idle connections stopped a controller's API](bugs/controller/idle-connections-stop-api.md)
 - [An invalid new certificate ended etcd's quorum](bugs/controller/invalid-certificate-ends-etcd-quorum.md)
 - [An unreachable controller kept its second term](bugs/controller/isolated-leader-keeps-second-term.md)
@@ -139,6 +147,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A completed restore hid a later loss of a VM](bugs/controller/old-restore-hides-lost-vms.md)
 - [A restart beside a dead machine left no leader and stalled every disk](bugs/controller/one-restart-beside-dead-machine-stalls-disks.md)
 - [Hosts that share too little CPU time reconnect without end](bugs/controller/overloaded-hosts-reconnect-forever.md)
+- [Clones have no concurrency limit](bugs/controller/parallel-clones-stall-store.md)
 - [A start waited for an import that it prevented](bugs/controller/pending-start-blocks-import.md)
 - [After a power cut and a confirmation, the disks of lost VMs saturated the leader](bugs/controller/power-cut-and-confirmation-saturate-leader.md)
 - [A backup from before an upgrade turned off the holder check](bugs/controller/pre-upgrade-backup-skips-holder-check.md)
@@ -150,6 +159,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A wave released a replaced voter before any node had its successor](bugs/controller/replaced-voter-released-too-early.md)
 - [A refused request took 40 times its size in memory](bugs/controller/request-decoding-exhausts-controller.md)
 - [`disk resize` never returned if its disk was attached or deleted meanwhile](bugs/controller/resize-beside-attach-never-returns.md)
+- [A migration that completed after `migration resolve --restart` reported too short a pause](bugs/controller/resolved-attempt-underreports-pause.md)
 - [A restart made a wiped controller answer from its empty records](bugs/controller/restart-ends-refusal-of-empty-records.md)
 - [A deleted VM booted by itself after a restore](bugs/controller/restore-auto-restarts-deleted-vm.md)
 - [A deleted disk made commands wait for ever after a restore](bugs/controller/restore-deleted-disk-hangs-commands.md)
@@ -180,6 +190,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A restored start ran a VM on two hosts](bugs/controller/restored-start-runs-vm-twice.md)
 - [A restored stop killed a later boot](bugs/controller/restored-stop-kills-later-boot.md)
 - [A stop never ended after a restore](bugs/controller/restored-stop-never-ends.md)
+- [A later backup erased a disk that an earlier one had revived](bugs/controller/restored-tombstone-deletes-revived-disk.md)
 - [A restored tombstone killed a VM that earlier records had started again](bugs/controller/restored-tombstone-kills-running-vm.md)
 - [The deletion of a restored UEFI VM deleted a disk that another VM used](bugs/controller/restored-vm-deletes-used-variables-disk.md)
 - [A controller that resumed from a pause let a rolled-back one vote](bugs/controller/resumed-controller-admits-rollback.md)
@@ -188,6 +199,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A rolled-back controller voted, and confirmed records were lost](bugs/controller/rolled-back-controller-votes.md)
 - [After a second restore, an old stop ends a later boot](bugs/controller/second-restore-applies-old-stop.md)
 - [A second restore killed a running VM](bugs/controller/second-restore-kills-running-vm.md)
+- [After a second restore, a snapshot's name selected an earlier snapshot](bugs/controller/second-restore-swaps-snapshot-names.md)
 - [A fleet's segments exceeded what a leader can hold](bugs/controller/segments-exceed-the-leader.md)
 - [A rolled-back controller voted if the absent one was silent](bugs/controller/silent-controller-hides-rollback.md)
 - [A node could try a silent controller twice in a row](bugs/controller/silent-controller-is-tried-twice.md)
@@ -238,12 +250,15 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Two kinds of intact qcow2 files were refused as truncated](bugs/images/intact-qcow2-is-refused.md)
 - [An interrupted copy erased the mark of an incomplete disk](bugs/images/interrupted-copy-erases-incomplete-mark.md)
 - [A killed export leaves a hidden temporary file](bugs/images/killed-export-leaves-temporary-file.md)
+- [An overlay on a linked export could not be restored](bugs/images/linked-export-is-unrestorable.md)
 - [`qemu-img` could not read a long chain](bugs/images/long-chain-is-unreadable-by-qemu-img.md)
 - [One lost block made the export of a snapshot save nothing](bugs/images/lost-block-blocks-snapshot-export.md)
 - [An LZMA file or a VMDK descriptor was imported as a raw disk](bugs/images/lzma-file-is-imported-as-raw.md)
 - [An image that was written through a mapping gave a mixed disk](bugs/images/mapped-image-changes-during-import.md)
+- [Multipart user data with a "From " line was refused](bugs/images/mime-user-data-with-envelope-is-refused.md)
 - [A failed export left neither the old nor the new one restorable](bugs/images/overwrite-on-full-file-system.md)
 - [An image that ended before its tables was imported as zeros](bugs/images/qcow2-without-l1-table-imports-zeros.md)
+- [Repeating an export could break the overlays on it](bugs/images/repeated-export-breaks-later-overlays.md)
 - [The first file of a segmented DMG was imported with wrong data](bugs/images/segmented-dmg-is-imported.md)
 - [An overlay was written on a chain that could not be restored](bugs/images/since-accepts-broken-chain.md)
 - [`--since ../FILE` failed in a linked working directory](bugs/images/since-fails-in-linked-directory.md)
@@ -263,6 +278,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`--attempt-timeout` cancelled a libvirt migration that advanced](bugs/libvirt/attempt-timeout-cancels-advancing-domain.md)
 - [libvirt's autostart deadlocked with the agent](bugs/libvirt/autostart-deadlocks-with-agent.md)
 - [`libvirt check` passed although libvirtd had not loaded the hook](bugs/libvirt/check-passes-without-loaded-hook.md)
+- [One of two concurrent checks of a host failed](bugs/libvirt/concurrent-checks-fail.md)
 - [After a restore of the controllers, no saved domain could be restored](bugs/libvirt/controller-restore-blocks-saved-images.md)
 - [After `virsh detach-interface`, a migration forwarded no frame](bugs/libvirt/detached-nic-stops-frame-forwarding.md)
 - [A drain turned off a domain's autostart](bugs/libvirt/drain-drops-autostart.md)
@@ -271,6 +287,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A failed move named neither the hook's refusal nor libvirt's error](bugs/libvirt/failed-move-hides-its-cause.md)
 - [A failed restore made the saved image unrestorable](bugs/libvirt/failed-restore-outdates-image.md)
 - [A domain with pages of 1 GiB got no request served](bugs/libvirt/gigabyte-pages-stop-disks.md)
+- [An image stayed current after its guest had run without a lease request](bugs/libvirt/image-outlasts-resume-without-lease.md)
 - [`libvirt import` copied the disks of a running domain](bugs/libvirt/import-accepts-running-domain.md)
 - [`libvirt import` dropped a disk's serial number and limits silently](bugs/libvirt/import-drops-serial-and-iotune.md)
 - [After a crash of the agent, an older image with the latest XML ran on newer disks](bugs/libvirt/k2-older-image-runs-after-agent-crash.md)
@@ -281,10 +298,13 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [libvirt started a domain without drainless disks on a host that was reported safe](bugs/libvirt/plain-domain-starts-on-safe-host.md)
 - [Any process of QEMU's group was served on a domain's disk socket](bugs/libvirt/qemu-group-reaches-disk-socket.md)
 - [A reboot lost a save that no controller had heard of](bugs/libvirt/reboot-loses-unreported-save.md)
+- [A relabeled older image ran if the agent was replaced while it was restored as paused](bugs/libvirt/relabeled-paused-image-outlasts-reload.md)
 - [A reload of the agent during a save crashed QEMU 11.1](bugs/libvirt/reload-during-save-crashes-qemu.md)
 - [A confirmation of the records stranded every saved domain](bugs/libvirt/restore-strands-saved-domain.md)
 - [A resume without the lease ran a released source beside its destination](bugs/libvirt/resume-without-lease-runs-two-copies.md)
 - [The controller dropped the image of a domain whose arrival it had not recorded](bugs/libvirt/save-after-unreported-migration-is-refused.md)
+- [A restored guest was killed if it started a disk before libvirt had finished the restore](bugs/libvirt/save-during-driver-start-is-refused.md)
+- [A save with the persistent XML cannot be restored (open)](bugs/libvirt/save-with-xml-drops-image-id.md)
 - [A snapshot of a suspended domain failed](bugs/libvirt/snapshot-of-suspended-domain-fails.md)
 - [An older image with the latest XML ran if its guest had just woken from a suspend](bugs/libvirt/suspended-older-image-runs-on-newer-disks.md)
 - [A domain that needed more than `--max-throttle` copied its memory for an hour](bugs/libvirt/unconverging-domain-is-never-refused.md)
@@ -310,6 +330,9 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 
 - [An agent that died at the start of the dirty log aborted QEMU](bugs/qemu/agent-death-at-log-start-aborts-qemu.md)
 - [An agent's crash lost console output](bugs/qemu/agent-restart-loses-console-output.md)
+- [`vm attach` ignored the descriptor limits, and the new disk hung](bugs/qemu/attach-beyond-descriptor-limit-hangs-disk.md)
+- [A disk that was hot-plugged on QEMU 10.0.13 kept its VM from moving to 11.1](bugs/qemu/attached-disk-cannot-leave-qemu-10-0.md)
+- [Disks from `vm attach` lengthen the pause more than those from `vm create`](bugs/qemu/attached-disks-long-pause.md)
 - [A cancelled migration made a UEFI guest's next variable abort QEMU 7.2](bugs/qemu/cancel-leaves-uefi-flash-inactive.md)
 - [`vm console --follow` replaced valid characters](bugs/qemu/console-follow-corrupts-utf8.md)
 - [`vm console --follow` could skip the beginning of a new boot's output](bugs/qemu/console-follow-skips-new-boot.md)
@@ -322,12 +345,14 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A repeated console request was typed into a new VM of the same name](bugs/qemu/console-request-reaches-recreated-vm.md)
 - [A repeated console request typed its input again after a migration](bugs/qemu/console-request-repeats-after-migration.md)
 - [A console command that timed out reported success for unsent input](bugs/qemu/console-timeout-drops-input.md)
+- [A disk that the guest released during the pre-copy returned on the destination](bugs/qemu/ejected-disk-returns-after-migration.md)
 - [A guest took no console input while its host's runtime directory was full](bugs/qemu/full-host-refuses-console-input.md)
 - [A guest froze when its pre-copy stalled after the first round](bugs/qemu/guest-freezes-in-stalled-precopy.md)
 - [An idle guest with mostly zero memory rolled back in every migration to a busy host](bugs/qemu/idle-qemu-guest-rolls-back.md)
 - [A Linux guest with 16 disks pauses for 170 ms or more](bugs/qemu/many-disks-long-pause.md)
 - [A pause of 5 s was reported as 0.56 s](bugs/qemu/many-queues-long-pause.md)
 - [A drain paused a guest with 256 queues again and again](bugs/qemu/many-vcpus-drain-never-ends.md)
+- [With 16 multifd channels, QEMU can stop a guest with its whole hot set unsent](bugs/qemu/multifd-channels-put-hot-set-in-pause.md)
 - [A guest with a NIC that booted on QEMU 10.0.13 was paused in each failed move to 11.1](bugs/qemu/nic-guest-cannot-leave-qemu-10-0.md)
 - [QEMU 7.2 exits when its agent restarts in quick succession](bugs/qemu/old-qemu-exits-in-rapid-agent-restarts.md)
 - [A TCG guest that leaves a host of an earlier release can lose a write](bugs/qemu/old-source-misses-tcg-writes.md)
@@ -342,9 +367,11 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A BIOS guest that was once suspended could not power off](bugs/qemu/resumed-guest-cannot-power-off.md)
 - [A migration killed a guest that had a ring in ROM](bugs/qemu/ring-in-rom-aborts-qemu.md)
 - [QEMU 11.1 crashes when it saves a disconnected disk](bugs/qemu/save-without-agent.md)
+- [Two helper processes had one name, so QEMU 7.2 lost its protection](bugs/qemu/socket-holders-shared-a-name.md)
 - [The destination probed the store inside a QEMU guest's pause](bugs/qemu/store-probe-inside-qemu-pause.md)
 - [The rollback killed a guest that had suspended during pre-copy](bugs/qemu/suspend-in-precopy-aborts-qemu.md)
 - [A guest that was once suspended to RAM ignored `vm stop`](bugs/qemu/suspended-guest-cannot-stop.md)
+- [A suspended guest did not have a disk that `vm attach` had given it](bugs/qemu/suspended-guest-misses-attached-disk.md)
 - [QEMU 10.0 aborted the boot of a TCG guest](bugs/qemu/tcg-boot-aborts-on-10-0.md)
 - [A busy TCG guest pauses for longer than `--max-pause`](bugs/qemu/tcg-comparison-exceeds-max-pause.md)
 - [A TCG guest with one vCPU lost a kick](bugs/qemu/tcg-one-vcpu-loses-notification.md)
@@ -373,12 +400,14 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`pki issue` left the grant key in a host's credentials](bugs/security/issue-keeps-grant-key.md)
 - [After a restore, the grant of a failed attempt took the VM from its owner](bugs/security/k30-failed-grant-takes-vm-after-restore.md)
 - [`--log-level warn` turned the audit log off](bugs/security/log-level-disables-audit.md)
+- [Replacing the root in `ca.crt` by the issuing CA undid a revocation](bugs/security/narrowed-anchor-undoes-revocation.md)
 - [One store node could make its peers rebuild everything](bugs/security/peer-forces-rebuilds.md)
 - [`pki init` replaced the keys of an authority](bugs/security/pki-init-overwrites-keys.md)
 - [A power loss after `pki issue` left the new key beside the old certificate](bugs/security/power-loss-splits-issued-credentials.md)
 - [`pki revoke` revoked nothing if the issuer's clock was ahead](bugs/security/revocation-depends-on-issuer-clock.md)
 - [`pki revoke` of a mistyped node succeeded](bugs/security/revocation-of-mistyped-node-succeeds.md)
 - [A revoked operator could confirm restored records](bugs/security/revoked-operator-confirms-restore.md)
+- [A revoked operator can confirm rolled-back records while no store node runs](bugs/security/revoked-operator-confirms-rolled-back-records.md)
 - [A revoked serial number excluded a host of the next CA](bugs/security/revoked-serial-excludes-host-of-new-ca.md)
 - [Many revocations by serial number made a restore undo later ones](bugs/security/serial-revocations-do-not-survive-restore.md)
 - [A cluster without a disk or VM kept its revocations from the nodes](bugs/security/unused-cluster-keeps-revocations-from-nodes.md)
@@ -395,6 +424,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [With closed records, `cluster status` reported no degraded segment](bugs/store/closed-status-reports-healthy-disks.md)
 - [A replaced voter was forgotten while it was a connected learner](bugs/store/connected-learner-forgets-former-voter.md)
 - [A corrupt replay on one voter was never repaired](bugs/store/corrupt-replay-is-never-repaired.md)
+- [After `disk recover` from a survivor with a lost commit, that commit's blocks read as zeros](bugs/store/damaged-survivor-reads-zeros.md)
 - [A store node exited at its descriptor limit](bugs/store/descriptor-limit-crashes-node.md)
 - [A discarded copy dropped its store positions](bugs/store/discarded-copy-drops-positions.md)
 - [Discards of single blocks take 6 GiB of index per TiB](bugs/store/discards-grow-memory.md)
@@ -439,6 +469,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`disk recover` found nothing to recover for a chunk that waited for it](bugs/store/lost-index-chunk-is-unrecoverable.md)
 - [A node that lost a file of index pages filled up during its repair](bugs/store/lost-index-file-fills-node.md)
 - [Repair of lost versions filled a store node](bugs/store/lost-versions-bypass-repair-limit.md)
+- [A VM with many busy disks delays the other VMs of its host](bugs/store/many-disks-delay-quiet-neighbor.md)
 - [Merged positions counted as exact during an upgrade](bugs/store/merged-positions-count-as-exact.md)
 - [A migration hid a cut between a host and a store node](bugs/store/migration-hides-host-cut.md)
 - [A replay that exceeds the free space stalls its disk](bugs/store/migration-replay-fills-store.md)
@@ -498,6 +529,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A destination that had lost the store during pre-copy got the VM](bugs/store/vm-trapped-on-host-without-store.md)
 - [Overwrites behind a waiting replay filled the store nodes](bugs/store/waiting-replay-fills-store.md)
 - [A wipe during a removal by 58714f6 stalled a disk](bugs/store/wipe-during-old-removal-stalls-disk.md)
+- [One burst of overwrites keeps a 74% full store at a fraction of its load](bugs/store/write-backlog-pins-store-at-limit.md)
 
 ## bugs/testing
 
@@ -515,6 +547,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`wave acknowledge` returned a suspect to service](bugs/waves/acknowledge-clears-suspect.md)
 - [`wave acknowledge` did not end the wait for a reboot](bugs/waves/acknowledge-does-not-end-reboot-wait.md)
 - [`wave acknowledge` left a renamed machine released](bugs/waves/acknowledgement-misses-new-name.md)
+- [An agent's restart turned a stall from before the wave into a halt](bugs/waves/agent-restart-repeats-old-stall.md)
 - [A handoff at a barrier waits for a leader](bugs/waves/barrier-waits-for-a-leader.md)
 - [`host drain` waited for ever for a host that was confirmed down under an earlier leader](bugs/waves/confirmed-host-blocks-drain-after-failover.md)
 - [The reboot of a controller or store node did not count](bugs/waves/controller-reboot-is-not-counted.md)
@@ -535,6 +568,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A failover hid a lost VM from its wave](bugs/waves/failover-hides-lost-vm.md)
 - [A failover made a healthy patched host a suspect](bugs/waves/failover-makes-healthy-host-suspect.md)
 - [A failover to an earlier release dropped a wave's guards](bugs/waves/failover-to-old-leader-drops-wave-guards.md)
+- [`host confirm-down` accepts a host whose agent is silent (open)](bugs/waves/frozen-host-is-confirmed-down.md)
 - [A group's budget overflowed the leader's stack](bugs/waves/group-budget-overflows-leader-stack.md)
 - [A halted wave finished by itself, and exited with 0](bugs/waves/halted-wave-exits-with-zero.md)
 - [The patch timeout killed a hook of a paused wave that had also halted](bugs/waves/halted-wave-kills-hook.md)
@@ -576,8 +610,10 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A machine that was renamed during its hook could be uncordoned, or get a second hook](bugs/waves/renamed-machine-is-uncordoned-during-hook.md)
 - [A machine that was renamed during its hook no longer counted as released](bugs/waves/renamed-machine-loses-release.md)
 - [A suspect host stayed cordoned after a good patch](bugs/waves/repatched-host-stays-cordoned.md)
+- [A repeated `wave acknowledge` returned a host to service before its reboot](bugs/waves/repeated-acknowledgement-cancels-reboot.md)
 - [A repeated claim took further hosts](bugs/waves/repeated-claim-takes-more-hosts.md)
 - [After a restore from before a wave, a host got a VM while its hook ran](bugs/waves/restore-forgets-later-wave.md)
+- [A restore forgets the permit of a machine without an agent (open)](bugs/waves/restore-forgets-permit-without-agent.md)
 - [A restore cordoned hosts that no wave had reported safe](bugs/waves/restore-releases-hosts-that-were-never-safe.md)
 - [After a restore, a second machine of a quorum was safe while the agent of the first was down](bugs/waves/restore-with-absent-agent-releases-second-machine.md)
 - [A restored confirmation called an occupied host safe](bugs/waves/restored-confirmation-calls-host-safe.md)
@@ -585,6 +621,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A store node with a permit was called "in maintenance"](bugs/waves/restored-store-permit-is-hidden.md)
 - [A restored wave listed an occupied host as safe](bugs/waves/restored-wave-lists-occupied-host-safe.md)
 - [A wave waited for a controller that had been removed](bugs/waves/retired-controller-fails-wave.md)
+- [A retried wave exited with 1 and tried no proof](bugs/waves/retried-wave-skips-final-proof.md)
 - [A retry deadlocked a wave over shared machines](bugs/waves/retry-fails-healthy-host.md)
 - [A retry ran the hook of a removed host](bugs/waves/retry-runs-hook-for-removed-host.md)
 - [A rollout ignored the crash of a host of an earlier wave](bugs/waves/rollout-ignores-crashed-host.md)
@@ -782,6 +819,11 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Two leads on missing store positions](measurements/refuted-leads-on-store-positions.md)
 - [The regression scripts, the audits and the long simulation](measurements/regression-scripts.md)
 - [Runs on separate machines](measurements/separate-machines.md)
+- [A test of the fixes to the agent, exports and revocations](measurements/test-of-agent-and-tools-fixes.md)
+- [A test of the fixes to libvirt domains and saved images](measurements/test-of-libvirt-fixes.md)
+- [Test of the restart fixes](measurements/test-of-restart-fixes.md)
+- [A test of the fixes to restores, disk lists and snapshot manifests](measurements/test-of-restore-fixes.md)
+- [A test of the fixes to waves](measurements/test-of-waves-fixes.md)
 - [Tests failed under the race detector on a slow machine](measurements/tests-on-a-slow-machine.md)
 - [Where the time goes](measurements/time-breakdown.md)
 - [Three leads in verification and repair](measurements/verification-leads.md)

@@ -1,6 +1,6 @@
 # What the fixes of release 0.5.0 cost
 
-Each bug's entry has its own cost. These are the ones that a user can notice. Only the first was benchmarked against 49cfade5; the others are counts of waits and writes, from the code and its tests.
+Each bug's entry has its own cost. These are the ones that a user can notice. Except for the first, they are counts of waits and writes, from the code and its tests.
 
 | Fix | Cost |
 |---|---|
@@ -18,3 +18,17 @@ Each bug's entry has its own cost. These are the ones that a user can notice. On
 | `host confirm-down` asks the store | Up to 7.5 s beside a silent connection. |
 
 The new formats are `controller_records` 5, `store_log` 6 and `store_metadata` 5.
+
+## Healthy waves
+
+Three alternating runs on 32 vCPUs, in milliseconds at p99, with `drainless bench scenarios/NAME.yaml --store-directory /dev/shm`.
+The hypervisor withheld CPU time in each commit's first run, and the release's first storm exited with 1. The other runs show no cost.
+
+| Scenario | Figure | 49cfade5 | ae2e85d6 |
+|---|---|---|---|
+| `paced` | Pause | 6.5, 2.2, 1.9 | 3.4, 2.0, 1.7 |
+| | I/O stall | 19.5, 11.2, 9.2 | 13.1, 13.5, 10.1 |
+| | Request latency | 10.7, 3.9, 3.8 | 6.8, 4.5, 3.6 |
+| `storm-large-disks` | Pause | 60.5, 26.2, 22.5 | 25.0, 23.3, 22.9 |
+| | I/O stall | 603, 51, 40 | 71, 42, 37 |
+| | Request latency | 273, 24, 17 | 29, 18, 17 |
