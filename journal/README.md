@@ -488,6 +488,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A rebuild ended as healthy without most of its data](bugs/store/rebuild-ends-without-data.md)
 - [A rebuild onto a slow disk kept the whole difference in memory](bugs/store/rebuild-memory-is-unbounded.md)
 - [`disk recover` discarded a connected learner that had the latest writes](bugs/store/recover-discards-learner.md)
+- [`disk recover` does not return if its survivor notices lost index pages only during the copy](bugs/store/recover-waits-for-unnoticed-lost-chunk.md)
 - [A recovery filled full nodes and never ended](bugs/store/recovery-fills-full-nodes.md)
 - [A disk did not recover on full nodes after a loss of power](bugs/store/recovery-on-nodes-without-a-free-file.md)
 - [A recovery's plan marked a disk as incomplete](bugs/store/recovery-plan-changes-import-state.md)
@@ -823,6 +824,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A test of the fixes to libvirt domains and saved images](measurements/test-of-libvirt-fixes.md)
 - [Test of the restart fixes](measurements/test-of-restart-fixes.md)
 - [A test of the fixes to restores, disk lists and snapshot manifests](measurements/test-of-restore-fixes.md)
+- [Test of the store's fixes](measurements/test-of-store-fixes.md)
 - [A test of the fixes to waves](measurements/test-of-waves-fixes.md)
 - [Tests failed under the race detector on a slow machine](measurements/tests-on-a-slow-machine.md)
 - [Where the time goes](measurements/time-breakdown.md)
