@@ -249,3 +249,25 @@ func TestDeletionOfARestoredVMKeepsAVariablesDiskThatAnotherUses(t *testing.T) {
 	require.NoError(t, c.World.CheckDisksInUse())
 	require.Equal(t, diskID, c.GetVM("other").Spec.Disks[0].Id)
 }
+
+func TestCopyIsAdoptedBelowTheGrantOfItsCancelledMigration(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	earlierBackup := c.TakeSnapshot()
+	for range 3 {
+		c.GrantDisk("spare")
+	}
+	laterBackup := c.TakeSnapshot()
+	c.RestoreEtcd(earlierBackup)
+	created := coretest.MustCall(c, (*core.Core).CreateVM, newRequestWithDisk("other", "host-1", "spare"))
+	c.Sleep(time.Second)
+	c.StartMigration("other", "host-0")
+	c.Sleep(20 * time.Millisecond) // The destination has shown its grant to the replicas.
+	coretest.MustCall(c, (*core.Core).CancelMigration, &apiv1.CancelMigrationRequest{Id: c.GetLastMigration().Id})
+	c.Sleep(time.Second)
+	c.RequireRunningHosts(created, "host-1")
+	c.RestoreEtcd(laterBackup)
+	c.WaitForVMCount(2)
+	c.MigrateVM("other", "host-0")
+	require.EqualValues(t, 4, c.GetVM("other").GrantNumber)
+	c.RequireRunningHosts(created, "host-0")
+}

@@ -79,3 +79,30 @@ func TestBackupFromBeforeAnEarlierReleaseCreatedTheVariablesDiskFindsIt(t *testi
 	}
 	knownissue.ExpectFailure(t, "old-backup-lacks-variables-disk", violation)
 }
+
+func TestStartAfterARestoreEndsACopyThatHasLostItsSecondDisk(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	backup := c.TakeSnapshot()
+	c.MigrateVM("vm", "host-1")
+	attached, err := attachSpareDisk(c)
+	require.NoError(t, err)
+	c.ConfirmRunningHostDown(c.Hosts[1])
+	c.StopAndWait("vm")
+	detachDisk(c, "vm", "spare")
+	c.FenceAsOperator(c.GrantDisk("spare"), 1)
+	c.RestoreEtcd(backup)
+	c.Sleep(10 * time.Second)
+	c.GrantDisk("spare")
+	c.ReconnectHost(c.Hosts[1])
+	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+	c.Sleep(time.Minute)
+	var violation error
+	if view := c.GetVM("vm"); view.State != coretest.StateRunning {
+		violation = errors.New("the start still waits")
+		require.Contains(t, view.Reason, "`vm stop vm --force`")
+	}
+	c.StopAndWait("vm")
+	c.StartVM("vm", "host-0")
+	c.RequireRunningHosts(attached, "host-0")
+	knownissue.ExpectFailure(t, "unadoptable-copy-blocks-start", violation)
+}

@@ -67,6 +67,11 @@ func (t *Term) checkQuiescence() {
 		return
 	}
 	t.checkEmptiedHostCounts()
+	// A polled condition can change without a write, and the VM's next poll is then its wake-up.
+	t.Core.QueuePollingVMs()
+	if t.Core.Settle(); t.idleTime == 0 {
+		return
+	}
 	t.checkedIdleTime, t.isResynchronizing = t.idleTime, true
 	t.Core.QueueAllObjects()
 	t.Core.Settle()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -57,14 +58,38 @@ func (l *Ledger) RecordUse(grantNumber uint32) {
 	l.editRecord().EndedGrants = l.endedGrants
 }
 
-// ConfirmLatestUser reports whether a quorum of a restored disk knows no later grant than number, whose fence hostName has set.
-// The recorded grants from number up are then unused, and of another generation than that copy. It starts the survey that is missing.
+// ConfirmLatestUser reports whether a quorum of a restored disk has the fence of hostName under number, and knows no later grant that is in use.
+// The recorded grants from number up are then unused too. It starts the survey that is missing.
 func (l *Ledger) ConfirmLatestUser(hostName string, number uint32) bool {
 	if !l.isRestored() {
 		return false
 	}
 	_ = l.applyDecision(ForStop) // The caller repeats the check.
 	survey := l.lastSurvey
-	return survey != nil && survey.getResult() == SurveyWithQuorum && survey.HighestGrantNumber == number && survey.Fence.GrantNumber() == number &&
-		slices.ContainsFunc(survey.Grants, func(grant vdisk.Grant) bool { return grant.Number == number && grant.Host == hostName })
+	return survey != nil && survey.getResult() == SurveyWithQuorum && survey.Fence.GrantNumber() == number &&
+		slices.ContainsFunc(survey.Grants, func(grant vdisk.Grant) bool { return grant.Number == number && grant.Host == hostName }) &&
+		(survey.HighestGrantNumber == number || l.areLaterGrantsAbandoned(survey, number))
+}
+
+// areLaterGrantsAbandoned reports whether the disk is detached, and no copy has one of the survey's grants above number.
+// A failed migration leaves such a grant on the replicas.
+func (l *Ledger) areLaterGrantsAbandoned(survey *holderSurvey, number uint32) bool {
+	if l.set != nil || survey.excludedScope < RecordedVM {
+		return false
+	}
+	for _, grant := range survey.Grants {
+		if grant.Number <= number {
+			continue
+		}
+		holder := l.config.GetHolder(grant.Host)
+		if !holder.HasAnswered {
+			return false
+		}
+		for _, report := range holder.Reports {
+			if ownership.HasCopy(report) && report.GrantNumber == grant.Number {
+				return false
+			}
+		}
+	}
+	return true
 }

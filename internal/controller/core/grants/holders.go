@@ -85,7 +85,8 @@ func (l *Ledger) describeUser(user possibleUser) error {
 	case absentHolder:
 		return apicall.NewStateError("%s has a grant of the disk and might use it; %s", user.hostName, l.config.DescribeHostRemedy(user.hostName))
 	case undecidedCopy:
-		return apicall.NewStateError("%s has a grant of the disk, and a copy of the VM that has neither ended nor become its owner", user.hostName)
+		return apicall.NewStateError("%s has a grant of the disk, and a copy of the VM that has neither ended nor become its owner; if that lasts, `vm stop %s --force` ends the copy",
+			user.hostName, l.set.record.Spec.Name)
 	case unidentifiedVM:
 		return apicall.NewStateError("%s has a grant of the disk, and a VM that has no record or an outdated one; `host show %[1]s` follows its adoption", user.hostName)
 	case unrecordedVM:

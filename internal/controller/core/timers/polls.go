@@ -43,6 +43,11 @@ func (q *PollQueue) Schedule(poll *Poll, interval time.Duration, callback func()
 	})
 }
 
+// IsScheduled reports whether the callback of poll has yet to run.
+func (q *PollQueue) IsScheduled(poll *Poll) bool {
+	return poll.isDue || !q.clock.IsDeadlineReached(poll.alarm.deadline)
+}
+
 func (q *PollQueue) runDuePolls() {
 	if q.clock.IsDeadlineReached(q.periodEnd) {
 		q.runCount, q.periodEnd = 0, q.clock.Now().Add(PollPeriod)
