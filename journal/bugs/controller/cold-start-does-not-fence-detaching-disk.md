@@ -7,3 +7,5 @@
 **Fix.** It leaves a VM without a copy only if that copy's end is proven. Otherwise the next boot has it, and the detachment continues once that boot holds it. Cost: that guest sees the disk and gets a new unplug request.
 
 **Test.** `TestColdStartFencesADetachingDiskBeforeItLeaves`.
+
+The tester's script now stops in its setup, because `host confirm-down` is refused for a host that still reaches a store node. A copy that also cuts the host off from the other store nodes passes.
