@@ -82,6 +82,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`controller backup` replaced a file that was no backup](bugs/controller/backup-replaces-any-file.md)
 - [After a confirmation, `controller backup` replaced a later backup](bugs/controller/backup-replaces-later-backup.md)
 - [`controller backup` replaced a symbolic link or a FIFO](bugs/controller/backup-replaces-symlink-or-fifo.md)
+- [The grant of a cancelled migration blocks an adoption](bugs/controller/cancelled-migration-blocks-adoption.md)
 - [A cold start did not fence a disk whose detachment was pending](bugs/controller/cold-start-does-not-fence-detaching-disk.md)
 - [A confirmation of current records kept `--auto-restart` VMs down](bugs/controller/confirmation-disables-auto-restart.md)
 - [A controller whose etcd failed did not log why](bugs/controller/controller-exits-without-cause.md)
@@ -192,6 +193,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A stop never ended after a restore](bugs/controller/restored-stop-never-ends.md)
 - [A later backup erased a disk that an earlier one had revived](bugs/controller/restored-tombstone-deletes-revived-disk.md)
 - [A restored tombstone killed a VM that earlier records had started again](bugs/controller/restored-tombstone-kills-running-vm.md)
+- [A restored VM boots on a disk that a store node has deleted (open)](bugs/controller/restored-vm-boots-on-a-deleted-disk.md)
 - [The deletion of a restored UEFI VM deleted a disk that another VM used](bugs/controller/restored-vm-deletes-used-variables-disk.md)
 - [A controller that resumed from a pause let a rolled-back one vote](bugs/controller/resumed-controller-admits-rollback.md)
 - ["Safe to reboot" cost the quorum after a reduction of the controllers](bugs/controller/retired-controllers-still-vote.md)
@@ -223,6 +225,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A superseded boot was migrated after a restore](bugs/controller/superseded-boot-migrates-after-restore.md)
 - [A superseded migration reported that the VM did not move](bugs/controller/superseded-move-reports-no-move.md)
 - [Full UEFI variable stores made every leader lose its term](bugs/controller/uefi-variables-stop-every-leader.md)
+- [A copy that has lost its second disk blocks a start (open)](bugs/controller/unadoptable-copy-blocks-start.md)
 - [Three fields of the records had no size limit](bugs/controller/unbounded-fields-stop-every-leader.md)
 - [An unfinished election under a joint configuration kept a VM from starting](bugs/controller/unfinished-election-blocks-survey.md)
 - [A guest's power-off was shown as stopped before a disk had its mark](bugs/controller/unmarked-power-off-shows-stopped.md)
@@ -537,6 +540,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Both fleet benchmarks had stopped working](bugs/testing/fleet-benchmark-had-unsigned-segments.md)
 - [CI's libvirt test needed only one pending request](bugs/testing/libvirt-short-form-lacks-full-queues.md)
 - [A mutation reported a snapshot that it had not taken](bugs/testing/mutation-reported-an-untaken-cut.md)
+- [coretest takes a scheduled poll for a missed wake-up](bugs/testing/poll-is-taken-for-a-missed-wake-up.md)
 - [The simulation reported a correct wait as a violation](bugs/testing/simulation-never-abandons-empty-snapshot.md)
 - [The race detector crashed in a test with virtual time](bugs/testing/synctest-crashes-race-detector.md)
 - [The test guest dropped its own replies](bugs/testing/test-guest-drops-replies.md)
