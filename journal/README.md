@@ -114,6 +114,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A change of leader cancelled a start that followed a restore](bugs/controller/failover-cancels-start-after-restore.md)
 - [A change of leader dropped a stop that followed a restore](bugs/controller/failover-drops-stop-after-restore.md)
 - [A placement was refused when a follower failed](bugs/controller/follower-failure-refuses-placement.md)
+- [A data directory of another cluster was said to have given-up records](bugs/controller/foreign-directory-is-called-given-up.md)
 - [Two foreign store nodes stop the API while the cluster's own have an earlier release](bugs/controller/foreign-stores-stop-the-api-during-upgrade.md)
 - [Two foreign store nodes stopped the API of intact records](bugs/controller/foreign-stores-stop-the-api.md)
 - [A restored controller trusted a voter that had forgotten its promise](bugs/controller/forgotten-promise-after-restore.md)

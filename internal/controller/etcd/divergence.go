@@ -21,16 +21,18 @@ type committedEntry struct {
 	logEntry
 	// Checksum is that of the data, or zero if that is empty or compacted. A rolled-back member can repeat a term.
 	Checksum uint32
+	// ClusterID is that of the log. Another cluster's log was never given up, and completeJoin advises which one to keep.
+	ClusterID uint64
 }
 
 func newCommittedEntry(term, index uint64, data []byte) committedEntry {
-	return committedEntry{logEntry{Term: term, Index: index}, crc32.ChecksumIEEE(data)}
+	return committedEntry{logEntry: logEntry{Term: term, Index: index}, Checksum: crc32.ChecksumIEEE(data)}
 }
 
 // lacksCommittedEntry reports whether the cluster's log contradicts the entry in request. It must follow a linearizable read.
 func (s *server) lacksCommittedEntry(config MemberConfig, request *http.Request) bool {
 	var other committedEntry
-	if json.Unmarshal([]byte(request.FormValue(committedParameter)), &other) != nil || other.Term == 0 {
+	if json.Unmarshal([]byte(request.FormValue(committedParameter)), &other) != nil || other.Term == 0 || other.ClusterID != uint64(s.Server.Cluster().ID()) {
 		return false
 	}
 	if other.Index > s.Server.AppliedIndex() {

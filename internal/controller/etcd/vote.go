@@ -11,9 +11,11 @@ import (
 	"strings"
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/platform/clock"
 )
@@ -76,13 +78,18 @@ func readStoredLog(config MemberConfig) (storedLog, error) {
 	defer log.Close()
 	stored := storedLog{End: logEntry{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}}
 	stored.Committed.logEntry = stored.End
-	if _, state, entries, err := log.ReadAll(); err == nil {
+	if encodedMetadata, state, entries, err := log.ReadAll(); err == nil {
 		stored.Term, stored.Vote = state.GetTerm(), state.GetVote()
 		for _, entry := range entries {
 			if stored.End = (logEntry{Term: entry.GetTerm(), Index: entry.GetIndex()}); entry.GetIndex() <= state.GetCommit() {
 				stored.Committed = newCommittedEntry(entry.GetTerm(), entry.GetIndex(), entry.GetData())
 			}
 		}
+		metadata := &etcdserverpb.Metadata{}
+		if err := proto.Unmarshal(encodedMetadata, metadata); err != nil {
+			return storedLog{}, err
+		}
+		stored.Committed.ClusterID = metadata.GetClusterID()
 	}
 	return stored, nil
 }
