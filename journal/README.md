@@ -543,6 +543,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A mutation reported a snapshot that it had not taken](bugs/testing/mutation-reported-an-untaken-cut.md)
 - [coretest takes a scheduled poll for a missed wake-up](bugs/testing/poll-is-taken-for-a-missed-wake-up.md)
 - [The simulation reported a correct wait as a violation](bugs/testing/simulation-never-abandons-empty-snapshot.md)
+- [The test of stored data exported before its replicas had caught up](bugs/testing/stored-data-test-exports-before-a-quorum.md)
 - [The race detector crashed in a test with virtual time](bugs/testing/synctest-crashes-race-detector.md)
 - [The test guest dropped its own replies](bugs/testing/test-guest-drops-replies.md)
 
