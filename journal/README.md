@@ -836,3 +836,4 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Where the time goes](measurements/time-breakdown.md)
 - [Three leads in verification and repair](measurements/verification-leads.md)
 - [Leads about waves and VMs that needed no change](measurements/wave-leads.md)
+- [What a wave adds on separate machines](measurements/wave-share.md)
