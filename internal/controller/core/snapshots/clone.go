@@ -22,7 +22,7 @@ import (
 const (
 	// progressSaveInterval bounds the work that a failover makes a copy repeat.
 	progressSaveInterval = 5 * time.Second
-	// cloneTimeout is how long the attempts of a copy may fail without progress.
+	// cloneTimeout is how long the attempts of a copy may fail without progress. A wait for a copy slot does not count.
 	cloneTimeout = 2 * time.Minute
 )
 
@@ -36,9 +36,11 @@ type clone struct {
 	alarm  timers.Alarm
 	// deadline is zero until an attempt has failed, and again after progress.
 	deadline, retryTime, saveTime time.Time
-	failureCount                  int
-	problem                       string
-	doneBytes                     uint64
+	// waitStartTime is zero unless it waits for a copy slot.
+	waitStartTime time.Time
+	failureCount  int
+	problem       string
+	doneBytes     uint64
 }
 
 func (m *Manager) indexClone(value *record.DiskClone) {
@@ -124,6 +126,9 @@ func (m *Manager) watchClone(name string, diskID uint64, isImmediate bool) apica
 		if c.task != nil {
 			view.Store = c.task.store.name
 		}
+		if c.isWaiting() {
+			view.Problem = describeCopyLimit()
+		}
 		if c.Failure != "" {
 			view.HasFailed, view.Problem = true, c.Failure
 		}
@@ -141,7 +146,7 @@ func (m *Manager) reconcileClone(c *clone) {
 		m.config.Writes.Delete(c.DiskClone)
 		delete(m.clones, c.DiskId)
 		return
-	case c.Failure != "":
+	case c.Failure != "" || c.isWaiting():
 		return
 	}
 	if t := c.task; t != nil {
@@ -156,11 +161,15 @@ func (m *Manager) reconcileClone(c *clone) {
 		return
 	}
 	if clock.IsDeadlineReached(c.retryTime) {
-		if err := m.startCopy(c, d); err != nil {
+		start := m.startCopy
+		if !m.hasCopySlot(c) {
+			start = m.beginWait
+		}
+		if err := start(c, d); err != nil {
 			m.failCloneAttempt(c, err)
 		}
 	}
-	if c.task == nil {
+	if c.task == nil && !c.isWaiting() {
 		clock.SetAlarm(&c.alarm, c.retryTime, func() { m.cloneQueue.Push(c) })
 	}
 }
@@ -226,12 +235,14 @@ func (m *Manager) startCopy(c *clone, d *segments.Disk) error {
 	if _, err := m.config.Grants.RenewDiskGrant(&apiv1.RenewDiskGrantRequest{DiskId: d.Id, GrantNumber: c.GrantNumber, ImportDataBytes: &dataBytes}); err != nil {
 		return err
 	}
-	c.task, t.isCopy = t, true
+	c.task, t.sourceDiskID = t, c.SourceDiskId
+	m.acquireCopySlot(t)
 	m.sendTask(t, &nodepb.StartTask{Work: &nodepb.StartTask_Copy{Copy: &nodepb.SnapshotCopy{Grant: source.Grant, Segments: source.Segments, NextBlocks: c.NextBlocks}}})
 	return nil
 }
 
 func (m *Manager) endClone(c *clone) {
+	m.endWait(c)
 	m.cancelTask(c.task)
 	c.task, c.source = nil, nil
 	m.config.Notify(apicall.Topic{DiskID: c.DiskId})

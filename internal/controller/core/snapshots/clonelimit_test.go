@@ -10,34 +10,113 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
-	"drainless/internal/testing/knownissue"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
-// Each copy has its own buffers and connections in the daemon of its store node.
-func TestStoreNodeRunsOnlyAFewCopiesAtOnce(t *testing.T) {
-	const cloneCount, maxCopyCount = 48, 8
-	c := newClusterWithSnapshot(t)
+const maxCopiesPerWorker, maxCopiesPerSource = 2, 4
+
+// startClones clones the snapshot "daily" or "other", and returns the names of the new disks.
+func startClones(c *coretest.Cluster, snapshotName string, cloneCount int) (names []string) {
+	sourceName := map[string]string{"daily": "vm-0", "other": "other-0"}[snapshotName]
 	for index := range cloneCount {
-		coretest.MustCall(c, cloneDisk, &apiv1.CloneDiskRequest{Name: fmt.Sprint("clone-", index), SourceDiskName: "vm-0", SnapshotName: "daily"})
+		names = append(names, fmt.Sprint(snapshotName, "-clone-", index))
+		coretest.MustCall(c, cloneDisk, &apiv1.CloneDiskRequest{Name: names[index], SourceDiskName: sourceName, SnapshotName: snapshotName})
 	}
 	c.Sleep(time.Second)
+	return names
+}
+
+// listRunningClones requires that no clone has failed, and that each worker is within its limit.
+func listRunningClones(t *testing.T, c *coretest.Cluster, names []string) (running []string) {
 	copyCounts := map[string]int{}
-	for index := range cloneCount {
+	for _, name := range names {
 		view := coretest.MustCall(c, func(leader *core.Core, request *apiv1.GetDiskCloneRequest) (core.Query[*apiv1.DiskClone], error) {
 			return leader.Snapshots.GetDiskClone(request)
-		}, &apiv1.GetDiskCloneRequest{Name: fmt.Sprint("clone-", index)})
+		}, &apiv1.GetDiskCloneRequest{Name: name})
 		require.False(t, view.HasFailed, view.Problem)
 		if view.Store != "" {
+			running = append(running, name)
 			copyCounts[view.Store]++
+			require.LessOrEqual(t, copyCounts[view.Store], maxCopiesPerWorker, view.Store)
 		}
 	}
-	require.NotEmpty(t, copyCounts)
+	return running
+}
 
-	var violation error
-	for _, copyCount := range copyCounts {
-		if copyCount > maxCopyCount {
-			violation = fmt.Errorf("the store nodes run %v copies at once, expected at most %d each", copyCounts, maxCopyCount)
-		}
+func deleteClone(c *coretest.Cluster, name string) {
+	coretest.MustCall(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: name})
+}
+
+func TestCopiesAreLimitedPerSourceAndPerWorkerAlsoAfterAFailover(t *testing.T) {
+	c := newClusterWithSnapshot(t)
+	c.CreateVM("other", "")
+	coretest.MustCall(c, createSnapshot, &apiv1.CreateSnapshotRequest{Name: "other", VmName: "other"})
+	names := startClones(c, "daily", 24)
+	require.Equal(t, names[:maxCopiesPerSource], listRunningClones(t, c, names))
+	allNames := append(startClones(c, "other", 24), names...)
+	require.Len(t, listRunningClones(t, c, allNames), len(c.Stores)*maxCopiesPerWorker)
+
+	c.RestartController(0)
+	c.Sleep(10 * time.Second)
+	require.Len(t, listRunningClones(t, c, allNames), len(c.Stores)*maxCopiesPerWorker)
+	require.LessOrEqual(t, len(listRunningClones(t, c, names)), maxCopiesPerSource)
+
+	c.SwitchStores(c.Stores[:1], nil)
+	c.Sleep(10 * time.Second)
+	require.Len(t, listRunningClones(t, c, allNames), (len(c.Stores)-1)*maxCopiesPerWorker)
+	c.SwitchStores(nil, c.Stores[:1])
+	c.Sleep(10 * time.Second)
+	require.Len(t, listRunningClones(t, c, allNames), len(c.Stores)*maxCopiesPerWorker)
+}
+
+func TestCutDoesNotWaitForACopySlot(t *testing.T) {
+	c := newClusterWithSnapshot(t)
+	c.CreateVM("other", "")
+	coretest.MustCall(c, createSnapshot, &apiv1.CreateSnapshotRequest{Name: "other", VmName: "other"})
+	c.CreateEmptyDisk("unused")
+	startClones(c, "daily", 8)
+	startClones(c, "other", 8)
+	for _, s := range c.Stores {
+		s.Task = nil
 	}
-	knownissue.ExpectFailure(t, "parallel-clones-stall-store", violation)
+	c.Term.Apply(func(leader *core.Core) {
+		_, err := createSnapshot(leader, &apiv1.CreateSnapshotRequest{RequestId: 1, Name: "cut", DiskName: "unused"})
+		require.NoError(t, err)
+	})
+	require.NotZero(t, waitForWorker(c).Task.GetCutId())
+}
+
+func TestFailedCopyYieldsItsSlotAndDoesNotTimeOutInTheQueue(t *testing.T) {
+	c := newClusterWithSnapshot(t)
+	names := startClones(c, "daily", maxCopiesPerSource+2)
+	worker := waitForWorker(c)
+	failedName := worker.Task.Disks[0].Disk.Name
+	worker.ReportTask(&nodepb.TaskReport{HasEnded: true, Error: "no quorum"})
+	c.Sleep(3 * time.Minute)
+	running := listRunningClones(t, c, names)
+	require.NotContains(t, running, failedName)
+	require.Contains(t, running, names[maxCopiesPerSource])
+
+	deleteClone(c, names[maxCopiesPerSource+1]) // It waits before the failed one.
+	deleteClone(c, names[maxCopiesPerSource])
+	require.Equal(t, names[:maxCopiesPerSource], listRunningClones(t, c, names[:maxCopiesPerSource]))
+}
+
+func TestQueuedCloneReservesItsSpace(t *testing.T) {
+	const dataBytes, fittingCount = 32 * coretest.Mebibyte, 8
+	c := newClusterWithSnapshot(t)
+	snapshots := []*nodepb.SnapshotSpace{{Id: coretest.ListRecords[*record.Snapshot](c)[0].CutId}}
+	for _, s := range c.Stores {
+		// New data may fill a node to 75%.
+		s.Health.CapacityBytes, s.Health.LiveBytes = (1+fittingCount)*dataBytes*4/3+coretest.Mebibyte, new(uint64(dataBytes))
+		s.Health.Snapshots = []*nodepb.SnapshotReport{{DiskId: c.GetDisk("vm-0").Id, Snapshots: snapshots, CurrentBytes: dataBytes}}
+	}
+	c.Sleep(2 * time.Second)
+	names := startClones(c, "daily", fittingCount)
+	request := &apiv1.CloneDiskRequest{Name: "clone", SourceDiskName: "vm-0", SnapshotName: "daily"}
+	_, err := coretest.Call(c, cloneDisk, request)
+	require.ErrorContains(t, err, "free space")
+	deleteClone(c, names[fittingCount-1])
+	coretest.MustCall(c, cloneDisk, request)
 }

@@ -91,6 +91,7 @@ type Manager struct {
 	segmentCount  int
 	snapshotQueue workqueue.Queue[*snapshot]
 	cloneQueue    workqueue.Queue[*clone]
+	limiter       copyLimiter
 }
 
 type snapshot struct {
@@ -113,6 +114,7 @@ func Load(config Config, records []record.Record) *Manager {
 		config: config, byID: map[uint64]*snapshot{}, byCutID: map[uint64]*snapshot{}, byDisk: map[uint64][]*snapshot{}, clones: map[uint64]*clone{},
 		stores: map[string]*storeSession{}, reports: map[uint64]map[replicaKey]*nodepb.SnapshotReport{},
 		tombstones: writes.LoadBoundedSet(config.Writes, record.Select[*record.CutTombstone](records), config.Limits.TombstoneCount),
+		limiter:    copyLimiter{copyCounts: map[uint64]int{}},
 	}
 	m.tombstones.IsNeeded = m.mayHaveReplicas
 	for _, value := range record.Select[*record.Snapshot](records) {
@@ -142,9 +144,9 @@ func (m *Manager) indexSnapshot(s *snapshot) {
 	}
 }
 
-// ReconcileNext advances one snapshot or clone, and reports whether one was queued.
+// ReconcileNext advances one snapshot or clone, and reports whether one was queued. A free copy slot goes to a waiting clone first.
 func (m *Manager) ReconcileNext() bool {
-	return m.snapshotQueue.RunNext(m.reconcileSnapshot) || m.cloneQueue.RunNext(m.reconcileClone)
+	return m.snapshotQueue.RunNext(m.reconcileSnapshot) || m.resumeWaitingClone() || m.cloneQueue.RunNext(m.reconcileClone)
 }
 
 func (m *Manager) newID() uint64 { return max(m.config.Random.Uint64(), 1) }

@@ -30,6 +30,8 @@ type storeSession struct {
 	// replicas has the segment indexes of its reports, as a bit mask by disk id.
 	replicas map[uint64]uint64
 	tasks    map[uint64]*task
+	// copyCount is the number of its tasks that are copies.
+	copyCount int
 }
 
 type replicaKey struct {
@@ -54,6 +56,7 @@ func (m *Manager) ConnectStore(name string, session uint64) {
 	m.DisconnectStore(name)
 	if s, exists := m.config.Storage.GetStores().Get(name); exists && s.IsConnected() {
 		m.stores[name] = &storeSession{name: name, session: session, reportTime: m.getDeadline(reportDelay), replicas: map[uint64]uint64{}, tasks: map[uint64]*task{}}
+		m.limiter.mayHaveSlot = true
 	}
 }
 

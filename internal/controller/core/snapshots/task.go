@@ -16,8 +16,8 @@ type task struct {
 	id     uint64
 	store  *storeSession
 	grants []*apiv1.GrantDiskResponse
-	// isCopy makes its success complete the disk.
-	isCopy bool
+	// sourceDiskID is zero for a cut. A copy has a slot, and its success completes the disk.
+	sourceDiskID uint64
 	// onChange follows each report, and the end.
 	onChange func()
 	report   *nodepb.TaskReport
@@ -25,17 +25,29 @@ type task struct {
 	err      error
 }
 
-// grantTask issues the grants of disks to the node of the first one that has the fewest tasks.
+// listWorkers returns the connected nodes of d.
+func (m *Manager) listWorkers(d *segments.Disk) (workers []*storeSession) {
+	for _, name := range listStoreNames(d) {
+		if s := m.stores[name]; s != nil {
+			workers = append(workers, s)
+		}
+	}
+	return workers
+}
+
+// grantTask issues the grants of disks to the node of the first one that has the fewest copies, and then the fewest tasks.
 func (m *Manager) grantTask(disks []*segments.Disk, onChange func()) (*task, error) {
-	names := slices.DeleteFunc(listStoreNames(disks[0]), func(name string) bool { return m.stores[name] == nil })
-	if len(names) == 0 {
+	workers := m.listWorkers(disks[0])
+	if len(workers) == 0 {
 		return nil, fmt.Errorf("no store node of disk %q is connected", disks[0].Name)
 	}
-	m.config.Random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	name := slices.MinFunc(names, func(a, b string) int { return cmp.Compare(len(m.stores[a].tasks), len(m.stores[b].tasks)) })
-	t := &task{id: m.newID(), store: m.stores[name], onChange: onChange}
+	m.config.Random.Shuffle(len(workers), func(i, j int) { workers[i], workers[j] = workers[j], workers[i] })
+	worker := slices.MinFunc(workers, func(a, b *storeSession) int {
+		return cmp.Or(cmp.Compare(a.copyCount, b.copyCount), cmp.Compare(len(a.tasks), len(b.tasks)))
+	})
+	t := &task{id: m.newID(), store: worker, onChange: onChange}
 	for _, d := range disks {
-		grant, err := m.config.Grants.IssueDiskGrant(&apiv1.GrantDiskRequest{Name: d.Name}, vdisk.GetWorkerName(name))
+		grant, err := m.config.Grants.IssueDiskGrant(&apiv1.GrantDiskRequest{Name: d.Name}, vdisk.GetWorkerName(worker.name))
 		if err != nil {
 			return nil, err
 		}
@@ -61,7 +73,7 @@ func (m *Manager) applyTaskReport(t *task, report *nodepb.TaskReport) {
 			_, grantErr = m.config.Grants.RenewDiskGrant(&apiv1.RenewDiskGrantRequest{DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber})
 		} else if index < len(report.StoreStates) {
 			_, grantErr = m.config.Grants.ReleaseDisk(&apiv1.ReleaseDiskRequest{
-				DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber, StoreState: report.StoreStates[index], IsImportComplete: t.isCopy && report.Error == "",
+				DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber, StoreState: report.StoreStates[index], IsImportComplete: t.sourceDiskID != 0 && report.Error == "",
 			})
 		}
 		err = cmp.Or(err, grantErr)
@@ -75,16 +87,26 @@ func (m *Manager) applyTaskReport(t *task, report *nodepb.TaskReport) {
 	t.onChange()
 }
 
+// removeTask reports whether the task was running.
+func (m *Manager) removeTask(t *task) bool {
+	if t.store.tasks[t.id] == nil {
+		return false
+	}
+	if delete(t.store.tasks, t.id); t.sourceDiskID != 0 {
+		m.releaseCopySlot(t)
+	}
+	return true
+}
+
 func (m *Manager) endTask(t *task, err error) {
-	delete(t.store.tasks, t.id)
+	m.removeTask(t)
 	t.hasEnded, t.err = true, err
 	t.onChange()
 }
 
 // cancelTask accepts nil, and a task that has ended.
 func (m *Manager) cancelTask(t *task) {
-	if t != nil && t.store.tasks[t.id] != nil {
-		delete(t.store.tasks, t.id)
+	if t != nil && m.removeTask(t) {
 		m.config.Send(t.store.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_CancelTask{CancelTask: t.id}})
 	}
 }
