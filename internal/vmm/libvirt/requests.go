@@ -13,6 +13,7 @@ import (
 	"drainless/internal/vmm/libvirt/gate"
 	"drainless/internal/vmm/libvirt/hostapi"
 	"drainless/internal/vmm/process"
+	"drainless/internal/vmm/process/pidfile"
 )
 
 const (
@@ -79,7 +80,7 @@ func (d *Driver) registerProcess(id string, pid int) (err error) {
 			return
 		}
 		var pidfd *os.File
-		if err = process.Record(getPIDPath(i.config.Directory), pid); err == nil {
+		if err = pidfile.Record(getPIDPath(i.config.Directory), pid); err == nil {
 			i.pid, pidfd, err = process.OpenRecorded(getPIDPath(i.config.Directory))
 		}
 		if pidfd != nil {

@@ -8,11 +8,13 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/vmm/process/pidfile"
 )
 
 // OpenRecorded returns the process of a pid file as for WaitForExit, or nil if it does not exist.
 func OpenRecorded(path string) (pid int, process *os.File, err error) {
-	if pid, err = getRecordedPID(path); err != nil || pid == 0 {
+	if pid, err = pidfile.GetRecordedPID(path); err != nil || pid == 0 {
 		return 0, nil, err
 	}
 	pidfd, err := unix.PidfdOpen(pid, 0)
@@ -22,7 +24,7 @@ func OpenRecorded(path string) (pid int, process *os.File, err error) {
 		return 0, nil, fmt.Errorf("open process %d: %w", pid, err)
 	}
 	// If pid is found again, it was not reused before the pidfd was opened.
-	if foundPID, err := getRecordedPID(path); err != nil || foundPID != pid || HasExited(uintptr(pidfd)) {
+	if foundPID, err := pidfile.GetRecordedPID(path); err != nil || foundPID != pid || HasExited(uintptr(pidfd)) {
 		return 0, nil, errors.Join(err, unix.Close(pidfd))
 	}
 	process, err = WrapPidfd(pidfd)

@@ -14,6 +14,7 @@ import (
 
 	"drainless/internal/virtio/vhostuser"
 	"drainless/internal/vmm/process"
+	"drainless/internal/vmm/process/pidfile"
 )
 
 // libvirt can save a domain at any time, and QEMU 11.1 crashes if a disk is then disconnected. So a domain's
@@ -87,7 +88,7 @@ type domainHolder struct {
 func runDomainHolder(encodedConfig string) {
 	h := &domainHolder{connections: map[uint64]*connection{}}
 	control, err := net.FileListener(os.NewFile(controlDescriptor, "control"))
-	if err != nil || json.Unmarshal([]byte(encodedConfig), &h.config) != nil || process.RecordSelf(h.config.getPIDPath()) != nil {
+	if err != nil || json.Unmarshal([]byte(encodedConfig), &h.config) != nil || pidfile.RecordSelf(h.config.getPIDPath()) != nil {
 		return
 	}
 	for index := range len(h.config.SocketsByLink) {

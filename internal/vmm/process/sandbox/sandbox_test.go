@@ -68,7 +68,7 @@ func TestVMMWritesOnlyToItsBoundedWorkingDirectory(t *testing.T) {
 			sh -c "$step" && echo "${step##* }"
 		done`)
 	require.Equal(t, []string{"kernel", "small"}, readWords(t, startCommand(t, command, imagePath)))
-	require.NoFileExists(t, filepath.Join(command.getWorkingDirectory(), "small"))
+	require.NoFileExists(t, filepath.Join(command.GetWorkingDirectory(), "small"))
 }
 
 func TestVMMReadsItsInstallationAndSharedPaths(t *testing.T) {
@@ -105,6 +105,6 @@ func TestReusedPIDIsNotKilled(t *testing.T) {
 	output := startCommand(t, command, os.DevNull)
 	writeFile(t, command.PIDFile+".start", "1", 0o600)
 	require.NoError(t, process.SignalRecorded(command.PIDFile, unix.SIGKILL))
-	writeFile(t, filepath.Join(command.getDirectory(), "continue"), "", 0o600)
+	writeFile(t, filepath.Join(filepath.Dir(command.PIDFile), "continue"), "", 0o600)
 	require.Equal(t, []string{"alive"}, readWords(t, output))
 }

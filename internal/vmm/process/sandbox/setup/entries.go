@@ -1,9 +1,9 @@
-package sandbox
+package setup
 
 import (
 	"io/fs"
 	"os"
-	"path/filepath"
+	pathname "path"
 	"slices"
 	"strings"
 
@@ -41,11 +41,7 @@ type entryList struct {
 	hiddenDirectories []string
 }
 
-func (c *Command) listEntries() ([]entry, error) {
-	workingDirectory, err := os.Readlink("/proc/self/cwd") // Unlike getcwd, it succeeds in a deleted directory.
-	if err != nil {
-		return nil, err
-	}
+func (c *Command) listEntries(workingDirectory string) []entry {
 	l := &entryList{workingDirectory: workingDirectory, entries: []entry{
 		{path: "/dev/fd", linkTarget: "/proc/self/fd"}, {path: "/dev/stdin", linkTarget: "fd/0"},
 		{path: "/dev/stdout", linkTarget: "fd/1"}, {path: "/dev/stderr", linkTarget: "fd/2"},
@@ -56,9 +52,9 @@ func (c *Command) listEntries() ([]entry, error) {
 	for _, path := range systemPaths {
 		l.addLinkOrMount(path)
 	}
-	for _, executable := range slices.Compact([]string{l.resolvePath(c.Arguments[0]), l.makeAbsolute(c.Arguments[0])}) {
+	for _, executable := range slices.Compact([]string{l.resolvePath(c.Arguments[0]), makeAbsolute(l.workingDirectory, c.Arguments[0])}) {
 		if c.NeedsInstallation {
-			l.addInstallation(filepath.Dir(executable))
+			l.addInstallation(pathname.Dir(executable))
 		}
 		if !l.containsPath(executable) {
 			l.addMount(executable, readOnlyAttributes)
@@ -71,7 +67,7 @@ func (c *Command) listEntries() ([]entry, error) {
 		l.addMount(path, writableAttributes)
 	}
 	l.addMount(c.getDirectory(), readOnlyAttributes)
-	return l.entries, nil
+	return l.entries
 }
 
 func isWithin(path, directory string) bool {
@@ -82,17 +78,22 @@ func (l *entryList) containsPath(path string) bool {
 	return slices.ContainsFunc(l.entries, func(e entry) bool { return isWithin(path, e.path) })
 }
 
-func (l *entryList) makeAbsolute(path string) string {
-	if filepath.IsAbs(path) {
-		return filepath.Clean(path)
+func makeAbsolute(workingDirectory, path string) string {
+	if pathname.IsAbs(path) {
+		return pathname.Clean(path)
 	}
-	return filepath.Join(l.workingDirectory, path)
+	return pathname.Join(workingDirectory, path)
 }
 
 // resolvePath removes the symbolic links of a path that exists.
 func (l *entryList) resolvePath(path string) string {
-	path = l.makeAbsolute(path)
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+	path = makeAbsolute(l.workingDirectory, path)
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return path
+	}
+	defer unix.Close(descriptor)
+	if resolved, err := os.Readlink(getDescriptorPath(descriptor)); err == nil {
 		return resolved
 	}
 	return path
@@ -102,14 +103,14 @@ func (l *entryList) listHiddenPaths(directory string) (paths []string) {
 	resolved := l.resolvePath(directory)
 	for _, hidden := range l.hiddenDirectories {
 		if isWithin(hidden, resolved) {
-			paths = append(paths, filepath.Join(directory, strings.TrimPrefix(hidden, resolved)))
+			paths = append(paths, pathname.Join(directory, strings.TrimPrefix(hidden, resolved)))
 		}
 	}
 	return paths
 }
 
 func (l *entryList) addMount(path string, attributes uint64) {
-	path = l.makeAbsolute(path)
+	path = makeAbsolute(l.workingDirectory, path)
 	if attributes == readOnlyAttributes && len(l.listHiddenPaths(path)) > 0 {
 		l.addVisibleChildren(path)
 		return
@@ -130,7 +131,7 @@ func (l *entryList) addVisibleChildren(directory string) {
 	isInSystemPath := slices.ContainsFunc(systemPaths, func(path string) bool { return isWithin(directory, path) })
 	children, _ := os.ReadDir(directory) // Without them the VMM reports what it lacks.
 	for _, child := range children {
-		path := filepath.Join(directory, child.Name())
+		path := pathname.Join(directory, child.Name())
 		// A private directory beside the credentials may have their next version.
 		if info, err := child.Info(); err == nil && (!isInSystemPath || !info.IsDir() || info.Mode()&unix.S_IROTH != 0) {
 			l.addLinkOrMount(path)
@@ -155,7 +156,7 @@ func (l *entryList) addInstallation(directory string) {
 		return
 	}
 	var names []string
-	if filepath.Base(directory) == "bin" {
+	if pathname.Base(directory) == "bin" {
 		names = []string{"../lib", "../lib64", "../libexec", "../share/qemu", "../share/qemu-firmware", "../share/seabios"}
 	}
 	siblings, _ := os.ReadDir(directory) // Without them the executable reports what it lacks.
@@ -165,9 +166,9 @@ func (l *entryList) addInstallation(directory string) {
 		}
 	}
 	for _, name := range names {
-		path := filepath.Join(directory, name)
+		path := pathname.Join(directory, name)
 		// The entries of the root directory include /proc, /dev and /home.
-		if info, err := os.Lstat(path); err == nil && info.Mode()&unix.S_IROTH != 0 && filepath.Dir(path) != "/" && len(l.listHiddenPaths(path)) == 0 && !l.containsPath(path) {
+		if info, err := os.Lstat(path); err == nil && info.Mode()&unix.S_IROTH != 0 && pathname.Dir(path) != "/" && len(l.listHiddenPaths(path)) == 0 && !l.containsPath(path) {
 			l.addLinkOrMount(path)
 		}
 	}

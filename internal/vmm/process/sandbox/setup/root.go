@@ -1,4 +1,4 @@
-package sandbox
+package setup
 
 import (
 	"cmp"
@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
+	pathname "path"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,14 +47,14 @@ func replaceRoot(workingDirectory string, entries []entry) error {
 		}
 	}
 	if err := enterEmptyRoot(workingDirectory); err != nil {
-		return fmt.Errorf("create the VMM's root file system: %w (%s)", err, namespaceAdvice)
+		return fmt.Errorf("create the VMM's root file system: %w (%s)", err, NamespaceAdvice)
 	}
 	for index, e := range entries {
 		var err error
 		if tree, exists := trees[index]; exists {
 			err = attachTree(tree, e)
 		} else if e.linkTarget != "" {
-			err = cmp.Or(os.MkdirAll(filepath.Dir(e.path), 0o700), os.Symlink(e.linkTarget, e.path))
+			err = cmp.Or(os.MkdirAll(pathname.Dir(e.path), 0o700), os.Symlink(e.linkTarget, e.path))
 		}
 		if err != nil {
 			return fmt.Errorf("share %s with the VMM: %w", e.path, err)
@@ -103,5 +103,5 @@ func createMountPoint(tree int, path string) error {
 	if source.Mode&unix.S_IFMT == unix.S_IFDIR {
 		return os.MkdirAll(path, 0o700)
 	}
-	return cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), unix.Mknod(path, unix.S_IFREG, 0))
+	return cmp.Or(os.MkdirAll(pathname.Dir(path), 0o700), unix.Mknod(path, unix.S_IFREG, 0))
 }

@@ -1,4 +1,4 @@
-package sandbox
+package setup
 
 import (
 	"cmp"
@@ -7,21 +7,20 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/vmm/process"
+	"drainless/internal/vmm/process/pidfile"
 )
 
 // The setup process never reaches main. Namespaces, capabilities and filters belong
 // to a thread, and init is locked to the main one.
 func init() {
-	if len(os.Args) == 0 || os.Args[0] != setupName {
+	if len(os.Args) == 0 || os.Args[0] != ProcessName {
 		return
 	}
-	request := setupRequest{StatusDescriptor: unix.Stderr}
-	err := json.Unmarshal([]byte(os.Getenv(requestVariable)), &request)
+	request := Request{StatusDescriptor: unix.Stderr}
+	err := json.Unmarshal([]byte(os.Getenv(RequestVariable)), &request)
 	if err == nil {
 		err = request.executeVMM()
 	}
@@ -30,47 +29,43 @@ func init() {
 }
 
 // executeVMM returns only after an error.
-func (r *setupRequest) executeVMM() error {
+func (r *Request) executeVMM() error {
 	unix.CloseOnExec(r.StatusDescriptor)
-	executable, err := filepath.Abs(r.Arguments[0])
+	workingDirectory, err := os.Readlink("/proc/self/cwd") // Unlike getcwd, it succeeds in a deleted directory.
 	if err != nil {
 		return err
 	}
-	if err := process.RecordSelf(r.PIDFile); err != nil {
+	if err := pidfile.RecordSelf(r.PIDFile); err != nil {
 		return err
 	}
 	// An agent closes the pipe before it reads the pid file, so it finds this process or this write fails.
-	if _, err := unix.Write(r.StatusDescriptor, []byte(startedStatus)); err != nil {
+	if _, err := unix.Write(r.StatusDescriptor, []byte(StartedStatus)); err != nil {
 		return err
 	}
-	if err := os.Mkdir(r.getWorkingDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := os.Mkdir(r.GetWorkingDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	if r.IsDisabled {
-		err = errors.Join(os.Chdir(r.getWorkingDirectory()), unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0))
+		err = errors.Join(os.Chdir(r.GetWorkingDirectory()), unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0))
 	} else {
-		err = r.confineSelf()
+		err = r.confineSelf(workingDirectory)
 	}
 	if err != nil {
 		return err
 	}
-	return unix.Exec(executable, r.Arguments, r.Environment)
+	return unix.Exec(makeAbsolute(workingDirectory, r.Arguments[0]), r.Arguments, r.Environment)
 }
 
-func (r *setupRequest) confineSelf() error {
+func (r *Request) confineSelf(workingDirectory string) error {
 	if err := enterNamespaces(); err != nil {
-		return fmt.Errorf("create namespaces: %w (%s)", err, namespaceAdvice)
+		return fmt.Errorf("create namespaces: %w (%s)", err, NamespaceAdvice)
 	}
 	for _, descriptor := range r.Descriptors {
 		if err := protectReadOnlyFile(descriptor); err != nil {
 			return fmt.Errorf("make the file of descriptor %d read-only: %w", descriptor, err)
 		}
 	}
-	entries, err := r.listEntries()
-	if err != nil {
-		return err
-	}
-	if err := replaceRoot(r.getWorkingDirectory(), entries); err != nil {
+	if err := replaceRoot(r.GetWorkingDirectory(), r.listEntries(workingDirectory)); err != nil {
 		return err
 	}
 	var noCapabilities [2]unix.CapUserData
@@ -105,7 +100,7 @@ func protectReadOnlyFile(descriptor int) error {
 	if descriptorFlags&unix.FD_CLOEXEC != 0 || flags&unix.O_ACCMODE != unix.O_RDONLY || original.Mode&unix.S_IFMT != unix.S_IFREG || original.Nlink == 0 {
 		return nil
 	}
-	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
+	path, err := os.Readlink(getDescriptorPath(descriptor))
 	if err != nil {
 		return err
 	}
@@ -113,7 +108,7 @@ func protectReadOnlyFile(descriptor int) error {
 	if err != nil {
 		return err
 	}
-	replacement, err := unix.Open(fmt.Sprint("/proc/self/fd/", tree), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	replacement, err := unix.Open(getDescriptorPath(tree), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err := cmp.Or(err, unix.Fstat(replacement, &reopened)); err != nil {
 		return err
 	}
@@ -122,3 +117,5 @@ func protectReadOnlyFile(descriptor int) error {
 	}
 	return unix.Dup3(replacement, descriptor, 0)
 }
+
+func getDescriptorPath(descriptor int) string { return fmt.Sprint("/proc/self/fd/", descriptor) }
