@@ -18,7 +18,7 @@ const (
 	PageBytes = 2 << 20
 	// BatchBytes is the range of one MADV_COLLAPSE. Each call interrupts the other CPUs.
 	BatchBytes = 16 * PageBytes
-	// MinMemoryBytes is the smallest guest that gains from huge pages.
+	// MinMemoryBytes is the smallest guest whose huge pages are allocated one by one, as they get their contents.
 	MinMemoryBytes = 256 << 20
 	// maxCollapseCount bounds the calls for a batch whose pages the kernel finds busy.
 	maxCollapseCount = 4
@@ -36,7 +36,7 @@ func Map(descriptor, sizeBytes int) ([]byte, error) {
 	}
 	alignmentBytes := max(PageBytes, uintptr(status.Blksize)) // hugetlbfs accepts only a multiple of its page size.
 	flags, reservedBytes := unix.MAP_SHARED|unix.MAP_NORESERVE, uintptr(sizeBytes)+alignmentBytes
-	if sizeBytes >= MinMemoryBytes {
+	if sizeBytes >= PageBytes {
 		if reservation, err = unix.MmapPtr(-1, 0, nil, reservedBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE); err != nil {
 			return nil, fmt.Errorf("reserve %d bytes of address space: %w", reservedBytes, err)
 		}

@@ -97,7 +97,7 @@ func (p *process) createMemory(memoryBytes uint64) (err error) {
 		return err
 	}
 	p.mapping.SetBeforeFirstStep()
-	return p.mapping.PopulateSmallPages()
+	return p.mapping.AllocateSmallGuest()
 }
 
 // createMemoryFile seals the size, so that no mapping of the file can fault.

@@ -66,7 +66,7 @@ func (m *mappedMemory) populate() error {
 		return err
 	}
 	defer m.release()
-	if err := m.PopulateSmallPages(); err != nil {
+	if err := m.PopulateSmallGuest(); err != nil {
 		return err
 	}
 	m.isPopulated.Store(true)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -71,13 +72,20 @@ func mapFile(descriptor int, sizeBytes uint64) ([]byte, error) {
 	return hugepage.Map(descriptor, int(sizeBytes))
 }
 
-// HasHugePages reports whether guest memory is allocated as huge pages, when it gets its contents.
-func (m *Memory) HasHugePages() bool { return len(m.Guest) >= hugepage.MinMemoryBytes }
+// isSmallGuest is false if guest memory is allocated only when it gets its contents.
+func (m *Memory) isSmallGuest() bool { return len(m.Guest) < hugepage.MinMemoryBytes }
 
-// PopulateSmallPages allocates and maps all memory of a guest without huge pages, so that no later
-// access faults. The fault of a huge page that exists takes no longer than that of a small one.
-func (m *Memory) PopulateSmallPages() error {
-	if m.HasHugePages() {
+// AllocateSmallGuest allocates and maps all memory of a guest below hugepage.MinMemoryBytes, in huge pages where possible.
+func (m *Memory) AllocateSmallGuest() error {
+	if !m.isSmallGuest() {
+		return nil
+	}
+	return hugepage.Allocate(context.Background(), m.Guest, 1, nil)
+}
+
+// PopulateSmallGuest maps what another process's AllocateSmallGuest has allocated, so that no later access faults.
+func (m *Memory) PopulateSmallGuest() error {
+	if !m.isSmallGuest() {
 		return nil
 	}
 	return hugepage.Populate(m.Guest)
