@@ -23,7 +23,7 @@ import (
 const (
 	// keepaliveInterval is the time between two messages of a source that waits.
 	keepaliveInterval = 250 * time.Millisecond
-	// A round trip is too long only if it stays so for this long, and for two samples.
+	// A round trip is too long only if it stays so for this long after its first sample.
 	roundTripSampleTime = time.Second
 	// minSignificantRoundTrip is the round trip below which scheduling dominates the distance.
 	minSignificantRoundTrip = 5 * time.Millisecond
@@ -208,7 +208,10 @@ func (t *Transfer) checkRoundTrip() error {
 		if err != nil || roundTrip <= limit || t.mustDrain() {
 			return err
 		}
-		if sampledTime += roundTrip; sampleCount > 1 && sampledTime >= roundTripSampleTime {
+		if sampleCount == 1 {
+			continue // Its answer may have waited for an echo from the store.
+		}
+		if sampledTime += roundTrip; sampledTime >= roundTripSampleTime {
 			testhook.MarkBranch("migration.long_round_trip")
 			return attributeToLink(fmt.Errorf("the round trip to %s is %s, and a --max-pause of %s allows at most %s",
 				t.config.Command.Destination, roundTrip.Round(time.Millisecond), maxPause, limit.Truncate(time.Millisecond)))
