@@ -49,8 +49,11 @@ func (c *Core) queueStart(v *vm, requestedHost string) {
 func (c *Core) advanceStart(v *vm) {
 	start := v.Start
 	if index := slices.IndexFunc(v.disks, func(d *disk) bool { return d.IsDeleted() }); index >= 0 {
-		v.edit().Reason = v.disks[index].DescribeWait()
-		c.abandonStart(v)
+		// The command may be on its way, and the start must not be reported as failed if its copy runs.
+		if c.revokeStartTarget(v) {
+			v.edit().Reason = v.disks[index].DescribeWait()
+			c.abandonStart(v)
+		}
 		return
 	}
 	if err := checkStartable(v.Spec); err != nil && start.RequestedHost == "" {
@@ -205,6 +208,26 @@ func (c *Core) failStart(v *vm, reason string) {
 		c.abandonStart(v)
 	}
 	c.vmQueue.Push(v)
+}
+
+// revokeStartTarget reports whether no target of a pending start can use its grant any more.
+func (c *Core) revokeStartTarget(v *vm) bool {
+	target := v.Start.GetTarget()
+	if target == nil {
+		return true
+	}
+	h := c.getOrAddHost(target.Host)
+	if !h.hasLostBoot(target.BootId) {
+		k := v.calls.EnsureRevocation(&h.link, target.GrantNumber+1, false, 0)
+		if !k.HasSucceeded() {
+			return false
+		}
+		if k.Reply.IsGrantUnused {
+			v.grants.SkipUnusedGrant(target.GrantNumber)
+		}
+	}
+	v.edit().HasUnconfirmedCopy = v.HasUnconfirmedCopy || h.IsConfirmedDown
+	return true
 }
 
 func (c *Core) abandonStart(v *vm) {

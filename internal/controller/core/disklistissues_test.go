@@ -96,13 +96,7 @@ func TestStartAfterARestoreEndsACopyThatHasLostItsSecondDisk(t *testing.T) {
 	c.ReconnectHost(c.Hosts[1])
 	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
 	c.Sleep(time.Minute)
-	var violation error
-	if view := c.GetVM("vm"); view.State != coretest.StateRunning {
-		violation = errors.New("the start still waits")
-		require.Contains(t, view.Reason, "`vm stop vm --force`")
-	}
-	c.StopAndWait("vm")
-	c.StartVM("vm", "host-0")
-	c.RequireRunningHosts(attached, "host-0")
-	knownissue.ExpectFailure(t, "unadoptable-copy-blocks-start", violation)
+	require.Equal(t, coretest.StateRunning, c.GetVM("vm").State)
+	require.Greater(t, c.GetVM("vm").GrantNumber, attached.GrantNumber)
+	c.RequireRunningHosts(attached, c.GetVM("vm").Host)
 }

@@ -40,6 +40,7 @@ func (c *Core) reconcileOwnership(v *vm) {
 		if decision.Copies[index].Claim == ownership.UnprovenClaim {
 			reply := c.ensureDescription(v, h)
 			facts[index].HasSignedGrants = c.verifyGrants(v, h, reply) && c.ensureProofOfRelease(v, h, reply.Assignment)
+			facts[index].HasFencedDisk = !facts[index].HasSignedGrants && c.ensureLaterFence(v, h)
 			decision = ownership.Decide(v.Vm, v.attempt.GetRecord(), facts)
 		}
 	}

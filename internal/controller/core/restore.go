@@ -23,7 +23,7 @@ type restoreState struct {
 	// unknownVMsByDisk has the ids of the VMs that have shown a grant of a disk, and could not be adopted then.
 	unknownVMsByDisk map[uint64][]uint64
 	// shownCopies has the latest of each VM and host. listShownDisks ignores those that have ended.
-	shownCopies map[copyKey]shownCopy
+	shownCopies map[copyKey]*shownCopy
 	// termError is set once a node has followed a later leader.
 	termError error
 }

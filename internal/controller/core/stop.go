@@ -138,18 +138,8 @@ func (c *Core) advanceStop(v *vm) {
 	if c.waitForGrants(v, err) {
 		return
 	}
-	if target := v.Start.GetTarget(); target != nil {
-		h := c.getOrAddHost(target.Host)
-		if !h.hasLostBoot(target.BootId) {
-			k := v.calls.EnsureRevocation(&h.link, target.GrantNumber+1, false, 0)
-			if !k.HasSucceeded() {
-				return
-			}
-			if k.Reply.IsGrantUnused {
-				v.grants.SkipUnusedGrant(target.GrantNumber)
-			}
-		}
-		v.edit().HasUnconfirmedCopy = v.HasUnconfirmedCopy || h.IsConfirmedDown
+	if !c.revokeStartTarget(v) {
+		return
 	}
 	if v.Start != nil || v.StoppedGrantNumber < v.LastGrantNumber {
 		v.edit().Start, v.edit().StoppedGrantNumber = nil, max(v.StoppedGrantNumber, v.LastGrantNumber)

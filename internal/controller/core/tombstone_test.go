@@ -86,3 +86,37 @@ func TestRestoredTombstoneSparesADiskWhoseConnectedNodesMissedTheDeletion(t *tes
 	}
 	knownissue.ExpectFailure(t, "restored-tombstone-without-absent-stores", violation)
 }
+
+// Some segments of the disk keep a quorum, which answers the survey. The others were on both nodes that have deleted it.
+func TestRestoredVMDoesNotBootOnADiskThatSomeSegmentsHaveDeleted(t *testing.T) {
+	for name, prepareStart := range map[string]func(*coretest.Cluster){
+		"the second node returns during the start": func(*coretest.Cluster) {},
+		"the second node is confirmed down": func(c *coretest.Cluster) {
+			coretest.MustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-0"})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, 1, 1, 4)
+			spec := coretest.NewSpec("vm")
+			spec.Disks[0].SizeBytes = 300 * coretest.Mebibyte
+			created := coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Wait: true})
+			c.WaitForRedundancy()
+			backup := c.TakeSnapshot()
+			c.SwitchStores(c.Stores[2:], nil)
+			coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
+			c.Sleep(time.Second)
+			c.Stores[0].Kill()
+			c.RestoreEtcd(backup)
+			c.SwitchStores(nil, c.Stores[2:])
+			c.World.OnGuestBooted = func(uint64) { t.Error("the VM has booted") }
+			c.Sleep(10 * time.Second)
+			prepareStart(c)
+			coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+			c.Sleep(10 * time.Second)
+			c.Stores[0].Start()
+			c.Sleep(10 * time.Second)
+			c.RequireRunningHosts(created)
+			require.Contains(t, c.GetVM("vm").Reason, "was deleted")
+		})
+	}
+}

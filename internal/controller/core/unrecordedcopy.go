@@ -3,8 +3,10 @@ package core
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/sliceset"
 	"drainless/internal/rpc/nodepb"
@@ -23,6 +25,9 @@ type shownCopy struct {
 	// descriptionNumber is the result of getDescriptionNumber.
 	descriptionNumber uint64
 	diskIDs           []uint64
+	// isFenced is set once a survey has shown a later fence on one of those disks. nextSurveyTime limits the surveys.
+	isFenced       bool
+	nextSurveyTime time.Time
 }
 
 // getDescriptionNumber changes whenever the copy in report gets another assignment or other disks.
@@ -61,7 +66,7 @@ func (v *vm) hasUnrecordedCopy(h *host) bool {
 
 // listShownDisks returns nil unless the current copy on h is a shownCopy.
 func (c *Core) listShownDisks(v *vm, h *host) []uint64 {
-	if shown := c.shownCopies[copyKey{v.Spec.Id, h}]; v.hasUnrecordedCopy(h) && shown.descriptionNumber == getDescriptionNumber(h.reports[v.Spec.Id]) {
+	if shown := c.shownCopies[copyKey{v.Spec.Id, h}]; shown != nil && v.hasUnrecordedCopy(h) && shown.descriptionNumber == getDescriptionNumber(h.reports[v.Spec.Id]) {
 		return shown.diskIDs
 	}
 	return nil
@@ -70,7 +75,7 @@ func (c *Core) listShownDisks(v *vm, h *host) []uint64 {
 // protectGrantedDisks is for a copy that cannot be adopted. It reports whether the assignment has a signed grant.
 func (c *Core) protectGrantedDisks(v *vm, h *host, assignment *nodepb.Assignment) bool {
 	report, specs := h.reports[v.Spec.Id], assignment.GetSpec().ListStoreDisks()
-	shown := shownCopy{descriptionNumber: getDescriptionNumber(report)}
+	shown := &shownCopy{descriptionNumber: getDescriptionNumber(report)}
 	for index, spec := range specs[:min(len(specs), len(assignment.GetDisks()), maxDisksPerVM+1)] {
 		if c.isGrantOfCopy(assignment.Disks[index].Grant, spec.Id, h, report) {
 			shown.diskIDs, c.unknownVMsByDisk[spec.Id] = append(shown.diskIDs, spec.Id), sliceset.Add(c.unknownVMsByDisk[spec.Id], report.VmId)
@@ -80,10 +85,35 @@ func (c *Core) protectGrantedDisks(v *vm, h *host, assignment *nodepb.Assignment
 		return false
 	}
 	if c.shownCopies == nil {
-		c.shownCopies = map[copyKey]shownCopy{}
+		c.shownCopies = map[copyKey]*shownCopy{}
 	}
-	c.shownCopies[copyKey{v.Spec.Id, h}] = shown
+	if known := c.shownCopies[copyKey{v.Spec.Id, h}]; known == nil || known.descriptionNumber != shown.descriptionNumber || !slices.Equal(known.diskIDs, shown.diskIDs) {
+		c.shownCopies[copyKey{v.Spec.Id, h}] = shown
+	}
 	return true
+}
+
+// ensureLaterFence reports whether the copy on h has shown a disk that a later grant has fenced, as after a false confirm-down.
+// Its host would end it at its next request to that disk, and until then it could neither be adopted nor replaced.
+func (c *Core) ensureLaterFence(v *vm, h *host) bool {
+	diskIDs := c.listShownDisks(v, h)
+	if diskIDs == nil {
+		return false
+	}
+	shown, grantNumber := c.shownCopies[copyKey{v.Spec.Id, h}], h.reports[v.Spec.Id].GrantNumber
+	if shown.isFenced || !c.isWarm || !c.clock.IsDeadlineReached(shown.nextSurveyTime) {
+		return shown.isFenced
+	}
+	shown.nextSurveyTime = c.clock.Now().Add(claimSurveyInterval)
+	for _, diskID := range diskIDs {
+		c.storage.StartSurvey(diskID, func(survey *segments.Survey, _ error) { // One replica's fence is enough.
+			if survey.GetSupersedingGrantNumber() > grantNumber {
+				shown.isFenced = true
+				c.vmQueue.Push(v)
+			}
+		})
+	}
+	return false
 }
 
 // areCopiesRecorded reports whether the record describes each reported copy of v that can become its owner.

@@ -1,13 +1,16 @@
-# A copy that has lost its second disk blocks a start (open)
+# A copy that had lost its second disk blocked a start
 
-**Found** by seed 410638 of `TestRandomCallsAndRestores`, which still fails. It was not tried on real processes.
+**Found** by seed 410638 of `TestRandomCallsAndRestores`. It was not tried on real processes.
 
-**Trigger.** A host is wrongly confirmed down while its VM has an attached disk. The VM is stopped with force, and the disk is detached and gets another user. A backup from before the copy's grant is restored, and the host returns.
+**How it showed.** A host was wrongly confirmed down while its VM had an attached disk. The VM was stopped with force, and the disk was detached and got another user. A backup from before the copy's grant was restored, and the host returned. `vm start` then waited until an operator ran `vm stop --force`.
 
-**Effect.** `vm start` waits until an operator runs `vm stop --force`. No data is lost, and no second copy starts.
+**Cause.** The copy could not be adopted, since its second disk had had a later grant. Nothing superseded it either: the restored records lacked the stop, and the first disk had no later fence.
 
-**Cause.** The copy cannot be adopted, since its second disk has had a later grant. Nothing supersedes it either: the restored records lack the stop, and the first disk has no later fence.
+**Fix.** The leader surveys the disks for which an unadoptable copy has shown signed grants, and stops the copy if one has a later fence (`ensureLaterFence`). Its host would do the same at the guest's next request to that disk.
+The fence of a second disk otherwise stops no copy, since [the disk may have left it](../../decisions/restored-disk-lists.md). Here the copy's own assignment shows that it has not.
 
-**Why it is open.** The fence of a second disk may be that of another user, so it stops no copy ([the design](../../decisions/restored-disk-lists.md)). The guest still runs on its first disk, and a start is no order to kill it. A safe rule for that did not fit the time that was left. The reason of the wait now names `vm stop --force`, which is no fix.
+**Rejected.** A later grant in the records is not enough: it may be unused, or from a timeline that an earlier restore gave up.
 
-**Test.** `TestStartAfterARestoreEndsACopyThatHasLostItsSecondDisk` is expected to fail. It also asserts that the named command works.
+**Cost.** One survey for each disk of such a copy every 5 s, until it is adopted or ends.
+
+**Test.** `TestStartAfterARestoreEndsACopyThatHasLostItsSecondDisk`.

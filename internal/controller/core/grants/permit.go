@@ -90,9 +90,23 @@ func (l *Ledger) applyDecision(purpose Purpose) error {
 		l.reconcileGrants(l.lastSurvey.Survey)
 	}
 	if decision.Blocker == NoBlocker && purpose == ForGrant {
-		return l.checkSizeKnown()
+		return cmp.Or(l.checkDiskExists(), l.checkSizeKnown())
 	}
 	return l.describeBlocker(decision.Blocker, l.lastSurvey)
+}
+
+// checkDiskExists keeps a new user from a restored disk that may be deleted. The survey needs the quorum of only one segment.
+func (l *Ledger) checkDiskExists() error {
+	if l.set != nil && (l.set.record.IsActive || l.set.vm.HasOpenAttempt()) {
+		return nil
+	}
+	switch mayBeDeleted, isAnswerPending := l.disk.MayBeDeleted(); {
+	case isAnswerPending:
+		return status.Errorf(codes.Unavailable, "the store nodes have yet to confirm that they have disk %q", l.disk.Name)
+	case mayBeDeleted:
+		return apicall.NewStateError("disk %q may have been deleted, and %s; %s", l.disk.Name, cmp.Or(l.disk.DescribeWait(), "too few of its replicas have reported"), QuorumRemedy)
+	}
+	return nil
 }
 
 // checkSizeKnown keeps the holder of a grant from getting less than the whole disk. The quorum that

@@ -22,6 +22,8 @@ type Host struct {
 	Report *nodepb.CopyReport
 	// HasSignedGrants is set once the host has shown the grants of the copy in Report.
 	HasSignedGrants bool
+	// HasFencedDisk is set if that copy has a disk whose replicas have the fence of a later grant.
+	HasFencedDisk bool
 }
 
 // HasLostBoot reports whether the host can no longer use a grant for bootID.
@@ -169,7 +171,7 @@ func (s *state) hasFailedGrant(h Host) bool {
 }
 
 // isSuperseded reports whether a later copy has run or, because an operator
-// confirmed h down, was told to start, or a stop has completed without this copy, or its attempt has failed.
+// confirmed h down, was told to start, or a stop has completed without this copy, or its attempt has failed, or it has lost a disk.
 func (s *state) isSuperseded(h Host) bool {
 	grantNumber := h.Report.GrantNumber
 	// A target that was given up may have started all the same.
@@ -177,7 +179,7 @@ func (s *state) isSuperseded(h Host) bool {
 	// A restored owner that no host has confirmed stops no copy. Its fence does.
 	isOwnerRestored := s.vm.NeedsManualStart && s.owner == s.vm.Owner && !s.isOwnerConfirmed
 	isBelowOwner := grantNumber < s.owner.GetGrantNumber() && !isOwnerRestored
-	return s.hasFailedGrant(h) && s.isOwnerConfirmed || isBelowOwner || IsStopped(s.vm, h.GetHolder()) ||
+	return h.HasFencedDisk || s.hasFailedGrant(h) && s.isOwnerConfirmed || isBelowOwner || IsStopped(s.vm, h.GetHolder()) ||
 		slices.Contains(s.start.GetPresumedDownHosts(), h.Name) && grantNumber < startGrantNumber
 }
 

@@ -36,6 +36,22 @@ func (s *Store) hasDeletedDisk(d *Disk) bool {
 
 func (r *replica) isDeleted() bool { return r.store.hasDeletedDisk(r.group.disk) }
 
+// MayBeDeleted reports whether a quorum may have deleted the restored disk d. A Hello lists no tombstones, so a
+// connected voter shows its own only in its answer to a configuration. isAnswerPending is set until all have answered.
+func (d *Disk) MayBeDeleted() (mayBeDeleted, isAnswerPending bool) {
+	if !d.MayLackRecoveries {
+		return false, false
+	}
+	isUnanswered := func(r *replica) bool { return r.isCurrent() && r.reportedVersion == 0 && !r.isDeleted() }
+	for _, g := range d.groups {
+		if g.countVoters(func(r *replica) bool { return r.isCurrent() && r.reportedVersion != 0 }) < vdisk.Quorum {
+			isAnswerPending = isAnswerPending || g.countVoters(isUnanswered) > 0
+			mayBeDeleted = mayBeDeleted || isAnswerPending || g.countVoters((*replica).isDeleted) > 0
+		}
+	}
+	return mayBeDeleted, isAnswerPending
+}
+
 // ListAbsentStores returns the names of the disconnected members of d, sorted.
 func (d *Disk) ListAbsentStores() (names []string) {
 	for _, g := range d.groups {
