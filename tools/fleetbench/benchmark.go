@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,10 +25,11 @@ import (
 )
 
 const (
-	allStepNames   = "plan,failover,instant,uneven,reconnect,node,rack,crash,sustain"
-	linkLatency    = 200 * time.Microsecond
-	storageLatency = 2 * time.Millisecond
-	basePort       = 17400
+	defaultStepNames = "plan,failover,instant,uneven,reconnect,node,rack,crash,sustain"
+	allStepNames     = defaultStepNames + ",backup,upgrade,dead-stores,power-cut"
+	linkLatency      = 200 * time.Microsecond
+	storageLatency   = 2 * time.Millisecond
+	basePort         = 17400
 	// One goroutine at a time builds a Hello, so the store nodes would time out if all connected at once.
 	storeConnectInterval             = 3 * time.Millisecond
 	guestsPerHost                    = 2
@@ -56,7 +58,8 @@ type benchmark struct {
 	hostsByVM map[string]string
 	missCount atomic.Int32
 	// failedStoreCount simulated store nodes stay down.
-	failedStoreCount int
+	failedStoreCount          int
+	expectedConfirmationCount int
 }
 
 func (b *benchmark) getAuthorityDirectory() string { return filepath.Join(b.directory, "authority") }
@@ -83,10 +86,11 @@ func (b *benchmark) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	steps := []func(context.Context) error{b.startFleet}
-	for name := range strings.SplitSeq(b.stepNames, ",") {
+	for name := range strings.SplitSeq(cmp.Or(b.stepNames, defaultStepNames), ",") {
 		step := map[string]func(context.Context) error{
 			"plan": b.measurePlan, "failover": b.runFaultyWave, "instant": b.runInstantWave, "uneven": b.runUnevenWave, "reconnect": b.reconnectAllHosts,
 			"node": b.rebuildNode, "rack": b.runRackWave, "crash": b.runCrashingWaves, "sustain": b.runFleetWave,
+			"backup": b.takeBackup, "upgrade": b.restartAllNodes, "dead-stores": b.killThirdOfStores, "power-cut": b.cutPower,
 		}[name]
 		if step == nil {
 			return fmt.Errorf("-steps has %q, expected some of %s", name, allStepNames)
@@ -98,6 +102,10 @@ func (b *benchmark) run(ctx context.Context) error {
 			return err
 		}
 	}
+	return b.checkTargets()
+}
+
+func (b *benchmark) checkTargets() error {
 	if b.missCount.Load() > 0 {
 		return fmt.Errorf("%d targets were missed", b.missCount.Load())
 	}
@@ -184,6 +192,7 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	b.cluster, err = cluster.Start(cluster.Config{
 		Plan: plan, Directory: b.directory, Binary: b.binary, HistoryDirectory: b.getHistoryDirectory(), TemporaryDirectories: b.temporaryDirectories,
 		StoreDirectory: filepath.Join(b.credentialsDirectory, "stores"), ConfirmsRecords: true,
+		Flags: map[pki.Role][]string{pki.RoleController: {fmt.Sprint("--store-dead-after=", b.storeDeadAfter)}},
 		OnCrash: func(node *cluster.Node, err error) {
 			b.crashCount.Add(1)
 			b.printProgress("%s has crashed: %v", node.Name, err)
@@ -277,8 +286,8 @@ func (b *benchmark) waitForStatus(ctx context.Context, subject string, isDone fu
 		}
 		if time.Since(printTime) > 5*time.Second {
 			printTime = time.Now()
-			b.printProgress("waiting for %s: leader %s, %d controllers, %d hosts, %d store nodes, %d degraded segments",
-				subject, status.Leader, countConnected(status), status.ConnectedHostCount, status.ConnectedStoreCount, status.DegradedSegmentCount)
+			b.printProgress("waiting for %s: leader %s, %d controllers, %d hosts, %d store nodes, %d degraded segments, %d running VMs",
+				subject, status.Leader, countConnected(status), status.ConnectedHostCount, status.ConnectedStoreCount, status.DegradedSegmentCount, status.RunningVmCount)
 		}
 	}
 }

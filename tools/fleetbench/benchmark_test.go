@@ -21,7 +21,7 @@ func TestMain(m *testing.M) {
 // The test runs the steps whose targets do not depend on speed.
 func TestWaveEndsOnTheSeededRecords(t *testing.T) {
 	b, ctx := &benchmark{startTime: time.Now()}, t.Context()
-	b.settings = settings{hostCount: 80, controllerCount: 3, realHostCount: 2, binary: clustertest.Build(t), directory: t.TempDir(), timeScale: 100}
+	b.settings = settings{hostCount: 80, controllerCount: 3, realHostCount: 2, binary: clustertest.Build(t), directory: t.TempDir(), timeScale: 100, storeDeadAfter: 5 * time.Minute}
 	t.Cleanup(func() { require.NoError(t, b.stop()) })
 	require.NoError(t, b.startFleet(ctx))
 

@@ -146,7 +146,7 @@ func (b *benchmark) verifyRecords(ctx context.Context) error {
 	b.printTarget(len(vms) == b.vmCount, "VMs on record", "%d of %d", len(vms), b.vmCount)
 	b.printTarget(len(problems) == 0, "lost, duplicated or on the wrong host", "%d %v", len(problems), problems[:min(len(problems), 5)])
 	b.printTarget(b.crashCount.Load() == 0, "unplanned exits of real nodes", "%d", b.crashCount.Load())
-	b.printTarget(b.cluster.GetConfirmationCount() == 0, "confirmations of the records", "%d", b.cluster.GetConfirmationCount())
+	b.printTarget(b.cluster.GetConfirmationCount() == b.expectedConfirmationCount, "confirmations of the records", "%d", b.cluster.GetConfirmationCount())
 	return nil
 }
 

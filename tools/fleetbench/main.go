@@ -17,11 +17,12 @@ import (
 
 // settings are the command's flags.
 type settings struct {
-	hostCount, controllerCount, realHostCount int
-	binary, directory, stepNames              string
-	diskMebibytes                             uint64
-	timeScale                                 float64
-	medianTransfer, sustainTime               time.Duration
+	hostCount, controllerCount, realHostCount   int
+	binary, directory, stepNames                string
+	diskMebibytes                               uint64
+	isCoreOnly                                  bool
+	timeScale                                   float64
+	medianTransfer, sustainTime, storeDeadAfter time.Duration
 }
 
 // The fleet keeps the proportions of 40,000 hosts, 600,000 VMs, waves of 3,000 hosts and 2,000 open migrations.
@@ -50,7 +51,9 @@ func run() error {
 	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
 	flag.DurationVar(&s.sustainTime, "sustain-time", 10*time.Minute, "how long the wave over all hosts runs")
 	flag.Float64Var(&s.timeScale, "time-scale", 5, "divisor of the rebuilds, and of the reboots, pre-copies, health period and crash delay in the staged waves")
-	flag.StringVar(&s.stepNames, "steps", allStepNames, "the measurements to run, in order")
+	flag.StringVar(&s.stepNames, "steps", "", "the measurements to run, in order (default: "+defaultStepNames+"; with -core-only: "+allCoreStepNames+")")
+	flag.DurationVar(&s.storeDeadAfter, "store-dead-after", 5*time.Minute, "that flag of the controllers")
+	flag.BoolVar(&s.isCoreOnly, "core-only", false, "run only the controller's core, in this process, and measure the CPU time of its steps")
 	flag.Parse()
 	switch {
 	case s.timeScale < 1:
@@ -66,8 +69,11 @@ func run() error {
 	case s.realHostCount < 2:
 		return fmt.Errorf("-real-hosts is %d, expected at least 2", s.realHostCount)
 	}
+	b := &benchmark{settings: s, startTime: time.Now()}
+	if s.isCoreOnly {
+		return b.runCoreOnly()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	b := &benchmark{settings: s, startTime: time.Now()}
 	return errors.Join(b.run(ctx), b.stop())
 }

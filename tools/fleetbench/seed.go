@@ -189,7 +189,7 @@ func (s *seeder) fillNodes(world *simhost.World) {
 			}
 			// A host that has never connected has the nil link.
 			world.GetHost(owner.Host).HandleCommand(nil, &nodepb.HostCommand{Body: &nodepb.HostCommand_Start{Start: &nodepb.StartCopy{Assignment: assignment}}})
-			world.RunUntil(time.Now())
+			world.RunUntil(world.Now().Add(time.Microsecond))
 		}
 	}
 	s.cells = nil

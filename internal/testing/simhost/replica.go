@@ -36,6 +36,8 @@ type simulatedReplica struct {
 	hasData bool
 	// isSeeded is set until the first change of a replica of FoundSegment. Its report then needs no access to config.
 	isSeeded bool
+	// isUnverified is set by RestartUnverified.
+	isUnverified bool
 
 	promisedBallot, acceptedBallot uint64
 	acceptedSuccessor              []byte
@@ -58,7 +60,7 @@ func (s *Store) getJoinedVersion(config vdisk.SegmentConfig) uint32 {
 func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 	r := s.image.replicas[key]
 	if r.isSeeded {
-		return &nodepb.SegmentReport{DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: 1, LiveBytes: s.ReplicaBytes, IsVoting: true}
+		return &nodepb.SegmentReport{DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: 1, LiveBytes: s.ReplicaBytes, IsVoting: true, IsUnverified: r.isUnverified}
 	}
 	config := r.config.getConfig()
 	var unreachableMembers, membersWithoutHost uint32
@@ -74,7 +76,7 @@ func (s *Store) buildReport(key segmentKey) *nodepb.SegmentReport {
 		DiskId: uint64(key.disk), Index: key.index, ConfigurationVersion: config.Version, LiveBytes: s.ReplicaBytes,
 		IsVoting: r.hasData && slices.ContainsFunc(config.Members[:], s.isMember), IsCopied: r.hasData && s.isMember(config.Learner),
 		PromisedBallot: r.promisedBallot, AcceptedBallot: r.acceptedBallot, AcceptedSuccessor: r.acceptedSuccessor,
-		DamagedBlockCount: s.DamagedBlockCount, UnreachableMembers: unreachableMembers, MembersWithoutHost: membersWithoutHost,
+		DamagedBlockCount: s.DamagedBlockCount, UnreachableMembers: unreachableMembers, MembersWithoutHost: membersWithoutHost, IsUnverified: r.isUnverified,
 	}
 	if s.EditReport != nil {
 		s.EditReport(report)
