@@ -15,9 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/relay"
@@ -32,6 +34,8 @@ import (
 const (
 	// maxQueuedEnvelopes is where the nodes' streams start to wait for the leader.
 	maxQueuedEnvelopes = 4096
+	// An envelope counts once more for each envelopeBytes of its size, so the queue has at most 128 MiB.
+	envelopeBytes = 16 << 10
 	// A Hello goes to the leader only while the queue is this short, and otherwise follows a later
 	// heartbeat. So the reports of open attempts do not wait behind the whole fleet, and Hellos never
 	// fill the queue, which would leave heartbeats unanswered and cause more reconnects.
@@ -88,6 +92,9 @@ type commandReceiver interface {
 type leaderLink struct {
 	ctx   context.Context
 	queue chan *relay.Envelope
+	// extraCount is the sum of countExtraSlots over the envelopes that are not sent yet. They hold that many of extraSlots.
+	extraSlots *semaphore.Weighted
+	extraCount atomic.Int64
 	// leadership is the leader key when the link began.
 	leadership *record.Leadership
 	// hasDeferredHellos is set until reportHealth has told the leader.
@@ -96,7 +103,41 @@ type leaderLink struct {
 	witnessedPosition atomic.Pointer[nodepb.LogPosition]
 }
 
+func newLeaderLink(ctx context.Context, leadership *record.Leadership) *leaderLink {
+	return &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes), extraSlots: semaphore.NewWeighted(maxQueuedEnvelopes), leadership: leadership}
+}
+
+func countExtraSlots(envelope *relay.Envelope) int64 {
+	return int64(min(proto.Size(envelope)/envelopeBytes, maxQueuedEnvelopes))
+}
+
+// getBacklog returns the length of the queue, in which a large envelope counts several times.
+func (l *leaderLink) getBacklog() int { return len(l.queue) + int(l.extraCount.Load()) }
+
+// linkStream frees the extra slots of the envelopes that it has sent.
+type linkStream struct {
+	relay.Stream
+	link *leaderLink
+}
+
+func (s linkStream) Send(batch *relay.Batch) error {
+	err := s.Stream.Send(batch)
+	for _, envelope := range batch.Envelopes {
+		count := countExtraSlots(envelope)
+		s.link.extraCount.Add(-count)
+		s.link.extraSlots.Release(count)
+	}
+	return err
+}
+
+// send waits while the queue is full. The caller must not change envelope afterwards.
 func (l *leaderLink) send(envelope *relay.Envelope) {
+	if count := countExtraSlots(envelope); count > 0 {
+		if l.extraSlots.Acquire(l.ctx, count) != nil {
+			return
+		}
+		l.extraCount.Add(count)
+	}
 	select {
 	case l.queue <- envelope:
 	case <-l.ctx.Done():
@@ -157,12 +198,12 @@ func (g *Gateway) runLink(ctx context.Context, leadership *record.Leadership, te
 	}); err != nil {
 		return err
 	}
-	link := &leaderLink{ctx: ctx, queue: make(chan *relay.Envelope, maxQueuedEnvelopes), leadership: leadership}
+	link := newLeaderLink(ctx, leadership)
 	g.link.Store(link)
 	defer g.link.Store(nil)
 	go g.reportHealth(link)
 	go g.reportStorePositions(link)
-	return relay.Exchange(ctx, stream, link.queue, func(batch *relay.Batch) {
+	return relay.Exchange(ctx, linkStream{stream, link}, link.queue, func(batch *relay.Batch) {
 		g.contactTime.Store(new(time.Now()))
 		for _, envelope := range batch.Envelopes {
 			if position := envelope.GetWitnessedPosition(); position != nil {

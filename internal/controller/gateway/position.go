@@ -56,7 +56,7 @@ func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
 	s.mutex.Unlock()
 	// Only the leader knows whether its records are still unused.
 	mayDisprove := report.HasData && link.leadership.GetLineage().GetIsUnused()
-	if link.leadership.GetTakesPositionReports() && (report.IsStore || mayDisprove || err != nil && len(link.queue) < hostReplayBacklog) {
+	if link.leadership.GetTakesPositionReports() && (report.IsStore || mayDisprove || err != nil && link.getBacklog() < hostReplayBacklog) {
 		link.send(s.addIdentity(&relay.Envelope{Body: &relay.Envelope_PositionReport{PositionReport: report}}))
 	}
 	if err != nil {

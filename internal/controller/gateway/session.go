@@ -210,7 +210,7 @@ func (s *session[Message, Command]) shouldDeferHello(link *leaderLink) bool {
 		return false
 	}
 	backlog := s.mirror.getReplayBacklog() << min(s.deferralCount/deferralsPerDoubling, bits.Len(busyHostReplayBacklog))
-	if len(link.queue) > min(backlog, busyHostReplayBacklog) {
+	if link.getBacklog() > min(backlog, busyHostReplayBacklog) {
 		s.deferralCount++
 		link.hasDeferredHellos.Store(true)
 		return true

@@ -1,13 +1,16 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/testing/virtualtime"
 )
 
 var heartbeat = &nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}
@@ -44,7 +47,7 @@ func TestOnlyIdleHostsWaitForABackloggedLeader(t *testing.T) {
 
 // newLinkedGateway returns a gateway whose leader reads nothing.
 func newLinkedGateway(t *testing.T) (*Gateway, *leaderLink) {
-	g, link := New(Config{}), &leaderLink{ctx: t.Context(), queue: make(chan *relay.Envelope, maxQueuedEnvelopes)}
+	g, link := New(Config{}), newLeaderLink(t.Context(), nil)
 	g.link.Store(link)
 	return g, link
 }
@@ -102,4 +105,29 @@ func TestReplayedHelloReportsACopyThatAnAgentRestartDropped(t *testing.T) {
 		require.NoError(t, s.relayMessage(heartbeat))
 		require.Len(t, (<-link.queue).GetHostMessage().GetHello().Copies, test.expectedCount, name)
 	}
+}
+
+type discardingStream struct{ relay.Stream }
+
+func (discardingStream) Send(*relay.Batch) error { return nil }
+
+func TestQueueIsBoundedInBytes(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		g, link := newLinkedGateway(t)
+		large := &relay.Envelope{Refusal: strings.Repeat("x", 4<<20)}
+		link.send(large)
+		connectHost(t, g)
+		require.Len(t, link.queue, 1, "a Hello must wait behind 4 MiB")
+		go func() {
+			for range 16 {
+				link.send(large)
+			}
+		}()
+		synctest.Wait()
+		require.Len(t, link.queue, 16)
+		for range 17 {
+			require.NoError(t, linkStream{discardingStream{}, link}.Send(&relay.Batch{Envelopes: []*relay.Envelope{<-link.queue}}))
+		}
+		require.Zero(t, link.getBacklog())
+	})
 }
