@@ -54,6 +54,8 @@ const (
 	// sufficientHostCount lets the leader of a large fleet schedule before half of the
 	// hosts have reported. Only the VMs of those hosts are ready then, so no host is overloaded.
 	sufficientHostCount = 2000
+	// maxQueuedVMCount is where a step stops taking inputs.
+	maxQueuedVMCount = 1024
 )
 
 // Session identifies one stream of a node. It is never zero and never reused.
@@ -175,6 +177,12 @@ func (c *Core) Settle() {
 
 // EndWriteGroup separates two inputs without a Settle between them, so that no group grows with their number.
 func (c *Core) EndWriteGroup() { c.writes.Flush() }
+
+// NeedsSettle reports whether the inputs since the last Settle have queued enough for one step.
+// The caller then settles, and lets other inputs in, before it applies the rest of its own.
+func (c *Core) NeedsSettle() bool {
+	return c.storage.HasFullQueue() || c.vmQueue.GetLength() >= maxQueuedVMCount
+}
 
 // StartWarmup expects nodes to report soon: at the start of a term, and when a
 // gateway has failed, whose nodes then move to the others.

@@ -112,19 +112,36 @@ func (l *Leader) ServeGateway(name string, stream relay.RelayService_RelayServer
 	if !isOpen {
 		return err
 	}
-	l.updateOnceLoaded(func() {
-		for _, gatewaySession := range slices.Sorted(maps.Keys(link.nodes)) {
-			l.endSession(link.nodes[gatewaySession])
-		}
-		link.nodes = nil
-		if _, isRegistered := l.links[link]; isRegistered {
-			delete(l.links, link)
-			l.core.Controllers.Disconnect(name)
-			l.updateControllerHealth(name)
-			l.core.StartWarmup()
-		}
-	})
+	l.updateInSteps(func() bool { return l.endLink(link) })
 	return err
+}
+
+// updateInSteps repeats change, each time in an update of its own, until it reports that it is done or the term ends.
+func (l *Leader) updateInSteps(change func() (isDone bool)) {
+	for isDone := false; !isDone; {
+		isDone = true
+		l.updateOnceLoaded(func() { isDone = change() })
+	}
+}
+
+// endLink ends the sessions of link until the core needs to settle, and reports whether none remains.
+func (l *Leader) endLink(link *gatewayLink) bool {
+	_, isRegistered := l.links[link]
+	if isRegistered {
+		l.core.StartWarmup()
+	}
+	for _, gatewaySession := range slices.Sorted(maps.Keys(link.nodes)) {
+		if l.endSession(link.nodes[gatewaySession]); l.core.NeedsSettle() {
+			return false
+		}
+	}
+	link.nodes = nil
+	if isRegistered {
+		delete(l.links, link)
+		l.core.Controllers.Disconnect(link.controller)
+		l.updateControllerHealth(link.controller)
+	}
+	return true
 }
 
 // receiveBatch gives the core nothing while the records are closed.
@@ -142,22 +159,26 @@ func (l *Leader) receiveBatch(link *gatewayLink, batch *relay.Batch) {
 		isOpen = l.tracker.IsOpen()
 	})
 	if isOpen {
-		l.updateOnceLoaded(func() { l.applyBatch(link, batch) })
+		l.updateInSteps(func() bool {
+			batch = &relay.Batch{Envelopes: l.applyBatch(link, batch)}
+			return len(batch.Envelopes) == 0
+		})
 	}
 }
 
-func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
+// applyBatch returns the envelopes that remain once the core needs to settle.
+func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) []*relay.Envelope {
 	if _, isRegistered := l.links[link]; !isRegistered {
 		if link.nodes == nil {
-			return
+			return nil
 		}
 		if err := l.registerLink(link, link.firstBatch); err != nil {
 			link.nodes = nil
 			link.cancel(err)
-			return
+			return nil
 		}
 	}
-	for _, envelope := range batch.Envelopes {
+	for index, envelope := range batch.Envelopes {
 		hostMessage, storeMessage := envelope.GetHostMessage(), envelope.GetStoreMessage()
 		if hostMessage != nil {
 			l.hostMessageCount++
@@ -181,8 +202,11 @@ func (l *Leader) applyBatch(link *gatewayLink, batch *relay.Batch) {
 		case storeMessage.GetHeartbeat() != nil && sender.Role == pki.RoleStore:
 			l.core.HandleStoreHeartbeat(sender.Name, storeMessage.GetHeartbeat())
 		}
-		l.core.EndWriteGroup()
+		if l.core.EndWriteGroup(); l.core.NeedsSettle() {
+			return batch.Envelopes[index+1:]
+		}
 	}
+	return nil
 }
 
 func (l *Leader) endSession(ended *node) {

@@ -94,6 +94,12 @@ func SignToken[C Claim](sign Signer, claim C) []byte {
 	return append(message, sign(message)...)
 }
 
+// HasClaim reports whether token is that of claim, apart from its signature.
+func HasClaim[C Claim](token []byte, claim C) bool {
+	message := SignToken(func([]byte) []byte { return nil }, claim)
+	return len(token) == len(message)+ed25519.SignatureSize && bytes.HasPrefix(token, message)
+}
+
 // VerifyToken checks the signature of token and returns its claim. It refuses
 // a claim with an unknown field.
 func VerifyToken[C Claim](verify Verifier, token []byte) (C, error) {

@@ -19,7 +19,7 @@ func (m *Manager) endHelloWaits() {
 			s.isHelloAwaited = false
 			m.queueGroupsOf(s)
 		}
-		return true
+		return !m.HasFullQueue()
 	})
 }
 
@@ -30,3 +30,9 @@ func (m *Manager) RecordDeferredHellos() { m.helloDeferralTime = m.config.GetTim
 func (m *Manager) MayHaveDeferredHellos() bool {
 	return m.config.GetTime().Sub(m.helloDeferralTime) < helloDeferralRetention
 }
+
+// maxQueuedGroupCount is where a step stops taking inputs, and where a health check leaves further stores to the next one.
+const maxQueuedGroupCount = 4096
+
+// HasFullQueue reports whether enough groups are queued for one step.
+func (m *Manager) HasFullQueue() bool { return len(m.queuedGroups) >= maxQueuedGroupCount }

@@ -240,7 +240,7 @@ func (m *Manager) compareWithPeers(s *Store, medianStalledTime time.Duration, me
 	isSlow, isFlapping := s.stalledTime > slowThreshold, s.shortSessionCount >= medianSessionCount+flapCount
 	// One slow link could be the fault of either end.
 	isSlow = isSlow || s.slowLinkCount > max(1, slowPeerRatio*medianLinkCount)
-	if isSlow != s.isSlow || isFlapping != s.isFlapping {
+	if (isSlow != s.isSlow || isFlapping != s.isFlapping) && !m.HasFullQueue() {
 		s.isSlow, s.isFlapping, s.edit().WasSlow, s.edit().WasFlapping = isSlow, isFlapping, isSlow, isFlapping
 		m.config.EndWrite()
 		m.applyHealthChange(s)
@@ -255,7 +255,7 @@ func (m *Manager) updateReplacement(s *Store, elapsed time.Duration, mayFail boo
 	}
 	s.unhealthyTime = min(s.unhealthyTime+elapsed, m.config.DeadAfter)
 	switch {
-	case !s.IsConnected() && m.MayHaveDeferredHellos():
+	case !s.IsConnected() && m.MayHaveDeferredHellos() || m.HasFullQueue():
 		return false
 	case !s.isPresent() && m.getTimeSince(s.absenceTime) >= m.config.DeadAfter:
 		s.isDead, s.isFailing, s.unhealthyTime = true, false, 0

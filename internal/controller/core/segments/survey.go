@@ -45,6 +45,7 @@ type surveyedReplica struct {
 	*nodepb.SegmentDescription
 	store  *Store
 	config *vdisk.SegmentConfig
+	token  string
 	// isEmpty is set if the store has only learned the configuration, as after a wipe.
 	isEmpty bool
 	// isSettledVoter is set if it votes under config and has accepted no successor of that.
@@ -169,9 +170,9 @@ func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 		return
 	}
 	delete(survey.pending, key)
-	if config, err := m.verifyUnrecordedToken(report.Configuration, survey.diskID, report.Index); err == nil {
+	if config, err := m.verifySurveyedToken(survey, report); err == nil {
 		survey.replicas[report.Index] = append(survey.replicas[report.Index], surveyedReplica{
-			SegmentDescription: description, store: s, config: config, isEmpty: description.JoinedVersion == 0 && report.LiveBytes == 0,
+			SegmentDescription: description, store: s, config: config, token: string(report.Configuration), isEmpty: description.JoinedVersion == 0 && report.LiveBytes == 0,
 			isSettledVoter:      report.IsVoting && report.AcceptedBallot == 0 && report.ConfigurationVersion == config.Version,
 			hasUnreadableChunks: report.HasUnreadableChunks,
 		})
@@ -179,6 +180,16 @@ func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 	}
 	m.finishSurveyIfAnswered(description.RequestId)
 	m.config.EndWrite()
+}
+
+// verifySurveyedToken reuses the result for another replica of the segment.
+func (m *Manager) verifySurveyedToken(survey *Survey, report *nodepb.SegmentReport) (*vdisk.SegmentConfig, error) {
+	for _, found := range survey.replicas[report.Index] {
+		if found.token == string(report.Configuration) {
+			return new(*found.config), nil
+		}
+	}
+	return m.verifyUnrecordedToken(report.Configuration, survey.diskID, report.Index)
 }
 
 func (survey *Survey) addGrants(description *nodepb.SegmentDescription) {

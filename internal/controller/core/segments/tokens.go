@@ -63,12 +63,11 @@ func (m *Manager) ReserveRepetition(tokenCount int) time.Time {
 	return now.Add(m.repetitionLimit.ReserveN(now, min(tokenCount, repeatedTokenBurst)).DelayFrom(now))
 }
 
-// verifyUnrecordedToken is verifyToken that needs no signature for what the record says itself.
-// Signatures would be most of the time of a survey, and after a restore every disk has one or two.
+// verifyUnrecordedToken is verifyToken that needs no signature for what the record says itself, and does not decode that.
+// Those two would be most of the time of a survey, and after a restore every disk has one or two.
 func (m *Manager) verifyUnrecordedToken(token []byte, diskID uint64, index uint32) (*vdisk.SegmentConfig, error) {
-	if d := m.disks[diskID]; d != nil && int(index) < len(d.Segments) {
-		config, err := wire.VerifyConfig(func(_, _ []byte) bool { return true }, token)
-		if err == nil && config == d.BuildConfiguration(int(index)) {
+	if d := m.disks[diskID]; d != nil && int(index) < len(d.Segments) && d.Segments[index].Version > 0 {
+		if config := d.BuildConfiguration(int(index)); vdisk.HasClaim(token, config) {
 			return &config, nil
 		}
 	}

@@ -132,13 +132,13 @@ func (m *Manager) reconcileVerification(g *group) {
 		}
 		m.retryGroupLater(g) // The end of the disk's user queues no group.
 		release := &nodepb.OwnerRelease{}
-		grantNumber, position := d.ExactGrantNumber, r.findExactPosition()
+		grantNumber, findPosition := d.ExactGrantNumber, r.findExactPosition // That decodes the state of the whole disk.
 		if final := d.finalPositions.positions[replicaKey{r.store.Name, g.index}]; final != nil && d.finalPositions.grantNumber > grantNumber {
-			grantNumber, position = d.finalPositions.grantNumber, final
+			grantNumber, findPosition = d.finalPositions.grantNumber, func() *nodepb.WitnessedPosition { return final }
 		}
 		m.config.EndOverdueGrant(d.Id)
 		if r.sentExactGrant != grantNumber+1 && m.config.IsDiskUnusedSince(d.Id, grantNumber) {
-			r.sentExactGrant, release.GrantNumber, release.ExactPosition = grantNumber+1, grantNumber, position
+			r.sentExactGrant, release.GrantNumber, release.ExactPosition = grantNumber+1, grantNumber, findPosition()
 		}
 		if release.ExactPosition != nil || r.sentIncarnations != abandoned {
 			r.sentIncarnations, release.AbandonedIncarnations = abandoned, slices.DeleteFunc(slices.Clone(abandoned[:]), func(value uint64) bool { return value == 0 })

@@ -22,7 +22,8 @@ type PollQueue struct {
 	// runCount is the number of polls of the period that ends at periodEnd.
 	runCount  int
 	periodEnd time.Time
-	alarm     Alarm
+	// isPaused is set from the end of the quota until PollPeriod after that step.
+	isPaused bool
 }
 
 // NewPollQueue returns an empty queue.
@@ -35,12 +36,17 @@ func (q *PollQueue) Schedule(poll *Poll, interval time.Duration, callback func()
 	}
 	q.clock.SetAlarm(&poll.alarm, q.clock.Now().Add(interval), func() {
 		poll.isDue = true
-		q.due = append(q.due, func() {
+		q.Append(func() {
 			poll.isDue = false
 			callback()
 		})
-		q.runDuePolls()
 	})
+}
+
+// Append runs callback once, after the polls that are due. That may be before it returns.
+func (q *PollQueue) Append(callback func()) {
+	q.due = append(q.due, callback)
+	q.runDuePolls()
 }
 
 // IsScheduled reports whether the callback of poll has yet to run.
@@ -49,7 +55,7 @@ func (q *PollQueue) IsScheduled(poll *Poll) bool {
 }
 
 func (q *PollQueue) runDuePolls() {
-	if q.clock.IsDeadlineReached(q.periodEnd) {
+	if q.runCount < MaxPollsPerPeriod && q.clock.IsDeadlineReached(q.periodEnd) {
 		q.runCount, q.periodEnd = 0, q.clock.Now().Add(PollPeriod)
 	}
 	for ; len(q.due) > 0 && q.runCount < MaxPollsPerPeriod; q.runCount++ {
@@ -57,7 +63,17 @@ func (q *PollQueue) runDuePolls() {
 		q.due[0], q.due = nil, q.due[1:]
 		run()
 	}
-	if len(q.due) > 0 {
-		q.clock.SetAlarm(&q.alarm, q.periodEnd, q.runDuePolls)
+	if q.runCount == MaxPollsPerPeriod && !q.isPaused {
+		q.isPaused = true
+		q.clock.Schedule(q.clock.Now().Add(time.Nanosecond), q.startPause)
 	}
+}
+
+// startPause runs in the step after the one that has used the quota. If the pause began with the
+// polls, it could end before them, and then each waiting input would have to run the next ones.
+func (q *PollQueue) startPause() {
+	q.clock.Schedule(q.clock.Now().Add(PollPeriod), func() {
+		q.runCount, q.isPaused = 0, false
+		q.runDuePolls()
+	})
 }

@@ -29,8 +29,24 @@ func TestPollsShareAQuotaFairly(t *testing.T) {
 			schedule(index)
 		}
 		queued = nil
+		clock.SetTime(clock.Now().Add(time.Nanosecond))
+		require.Empty(t, queued)
 		schedule(0) // An object that inputs reconcile often gets no second entry.
 	}
 	require.Equal(t, 10, slices.Min(runCounts))
 	require.Equal(t, 10, slices.Max(runCounts))
+}
+
+func TestSlowPollsLeaveTimeForOtherInputs(t *testing.T) {
+	clock, runCount := timers.NewClock(time.Unix(1, 0)), 0
+	queue := timers.NewPollQueue(clock)
+	for range 3 * timers.MaxPollsPerPeriod {
+		queue.Append(func() { runCount++ })
+	}
+	clock.SetTime(clock.Now().Add(5 * timers.PollPeriod)) // The first polls have taken that long.
+	for range 100 {
+		require.Equal(t, timers.MaxPollsPerPeriod, runCount)
+		clock.SetTime(clock.Now().Add(timers.PollPeriod / 100))
+	}
+	require.Equal(t, 2*timers.MaxPollsPerPeriod, runCount)
 }

@@ -33,3 +33,17 @@ func (q *Queue[T]) RunNext(reconcile func(T)) bool {
 	reconcile(item)
 	return true
 }
+
+// GetLength returns the number of queued objects.
+func (q *Queue[T]) GetLength() int { return len(q.items) - q.next }
+
+// TakeExcess removes and returns all but the first maxLength objects.
+func (q *Queue[T]) TakeExcess(maxLength int) []T {
+	end := min(q.next+maxLength, len(q.items))
+	excess := q.items[end:]
+	q.items = q.items[:end:end]
+	for _, item := range excess {
+		item.getEntry().isQueued = false
+	}
+	return excess
+}
