@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
@@ -177,9 +179,18 @@ func (c *coreCases) callOnce(name string, call func() error) func() error {
 }
 
 func (c *coreCases) planWave() error {
-	return c.runPhase("wave plan for all hosts", c.callOnce("wave plan", func() error {
-		return getError(c.core.PreparePlan(&apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: c.listHostNames(c.hostCount)}}))
-	}), c.areNodesConnected)
+	var query core.Query[*wave.Planner]
+	start := c.callOnce("wave plan", func() (err error) {
+		query, err = c.core.PreparePlanInSteps(&apiv1.PlanWaveRequest{Wave: &apiv1.StartWaveRequest{Names: c.listHostNames(c.hostCount)}})
+		return err
+	})
+	isReady := false
+	return c.runPhase("wave plan for all hosts", func() (err error) {
+		if err = start(); err == nil && !isReady {
+			c.runStep("wave plan", func() { _, isReady, err = query.Poll() })
+		}
+		return err
+	}, func(*apiv1.ClusterStatus) bool { return isReady })
 }
 
 // runWave patches the hosts of one wave in a single stage.
@@ -191,22 +202,22 @@ func (c *coreCases) runWave() error {
 			HealthPeriodNs: int64(healthPeriod), NeedsAcknowledgement: true,
 		}}))
 	})
-	var wave *apiv1.Wave
+	var view *apiv1.Wave
 	var pollTime time.Time
 	err := c.runPhase("a wave", func() (err error) {
 		if err = start(); err == nil && c.world.Now().After(pollTime) {
 			pollTime = c.world.Now().Add(pollInterval)
-			wave, err = c.patchSafeHosts()
+			view, err = c.patchSafeHosts()
 		}
 		return err
-	}, func(*apiv1.ClusterStatus) bool { return wave.State != apiv1.WaveState_WAVE_STATE_RUNNING })
-	if err == nil && wave.DoneCount != hostCount {
-		err = fmt.Errorf("the wave is in state %s with %d of %d hosts done: %s", wave.State, wave.DoneCount, hostCount, wave.Reason)
+	}, func(*apiv1.ClusterStatus) bool { return view.State != apiv1.WaveState_WAVE_STATE_RUNNING })
+	if err == nil && view.DoneCount != hostCount {
+		err = fmt.Errorf("the wave is in state %s with %d of %d hosts done: %s", view.State, view.DoneCount, hostCount, view.Reason)
 	}
 	return err
 }
 
-func (c *coreCases) patchSafeHosts() (wave *apiv1.Wave, err error) {
+func (c *coreCases) patchSafeHosts() (view *apiv1.Wave, err error) {
 	var claimed *apiv1.ClaimWaveHostsResponse
 	c.runStep("wave claim", func() { claimed, err = c.core.ClaimWaveHosts(&apiv1.ClaimWaveHostsRequest{MaxCount: math.MaxInt32}) })
 	for _, name := range claimed.GetNames() {
@@ -219,10 +230,10 @@ func (c *coreCases) patchSafeHosts() (wave *apiv1.Wave, err error) {
 	c.runStep("wave show", func() {
 		query, queryErr := c.core.GetWave(&apiv1.GetWaveRequest{})
 		if err = cmp.Or(err, queryErr); err == nil {
-			wave, _, err = query.Poll()
+			view, _, err = query.Poll()
 		}
 	})
-	return wave, err
+	return view, err
 }
 
 // upgradeNodes starts a leader on the records of release 0.4.0, and restarts every agent and every store node.

@@ -185,7 +185,7 @@ func (s *Service) PlanWave(ctx context.Context, request *apiv1.PlanWaveRequest) 
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	planner, err := serveCall(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).PreparePlan)
+	planner, err := serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).PreparePlanInSteps)
 	if err != nil {
 		return nil, err
 	}

@@ -111,10 +111,12 @@ func (f *smallFleet) isPlanAccepted(t *testing.T, maxHosts int) bool {
 	}
 	before := describeFleet()
 	var sources []*placement.Host
+	restrictions := map[*placement.VM]placement.Restrictions{}
 	for _, c := range candidates[:f.waveHostCount] {
 		sources = append(sources, c.Host)
+		fleet.CopyRestrictions(c.Host, restrictions)
 	}
-	clone, sources := fleet.Clone(sources)
+	clone, sources := fleet.Clone(sources, restrictions)
 	var planned []*admission.Candidate
 	for index, source := range sources {
 		planned = append(planned, &admission.Candidate{Host: source, StaysCordoned: candidates[index].StaysCordoned})

@@ -15,9 +15,18 @@ type cloner struct {
 	isSource map[*Host]bool
 }
 
+// CopyRestrictions adds those of the VMs of h to copied, for Clone.
+func (f *Fleet) CopyRestrictions(h *Host, copied map[*VM]Restrictions) {
+	for _, v := range h.boundVMs {
+		if r := f.getRestrictions(v); r.IsPinned || len(r.AvoidedHosts)+len(r.ExcludedHosts) > 0 {
+			copied[v] = Restrictions{slices.Clone(r.AvoidedHosts), slices.Clone(r.ExcludedHosts), r.IsPinned}
+		}
+	}
+}
+
 // Clone returns a Fleet that another goroutine can use to evacuate sources, and the clones of those. It shares only the
 // specs and the offers with f. Its other hosts have their used memory, but not the VMs that no such evacuation concerns.
-func (f *Fleet) Clone(sources []*Host) (*Fleet, []*Host) {
+func (f *Fleet) Clone(sources []*Host, copied map[*VM]Restrictions) (*Fleet, []*Host) {
 	vmCount := 0
 	c := &cloner{hosts: map[*Host]*Host{}, groups: map[*Group]*Group{}, requirements: map[*requirement]*requirement{}, isSource: make(map[*Host]bool, len(sources))}
 	for _, h := range sources {
@@ -33,8 +42,8 @@ func (f *Fleet) Clone(sources []*Host) (*Fleet, []*Host) {
 		clonedSources, cloned.boundVMs = append(clonedSources, cloned), make([]*VM, len(h.boundVMs))
 		for index, v := range h.boundVMs {
 			cloned.boundVMs[index] = c.cloneVM(v)
-			if r := f.getRestrictions(v); r.IsPinned || len(r.AvoidedHosts)+len(r.ExcludedHosts) > 0 {
-				restrictions[cloned.boundVMs[index]] = Restrictions{slices.Clone(r.AvoidedHosts), slices.Clone(r.ExcludedHosts), r.IsPinned}
+			if r, isRestricted := copied[v]; isRestricted {
+				restrictions[cloned.boundVMs[index]] = r
 			}
 		}
 	}

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxPlanBlockerCount = 1000
+	maxPlanBlockerCount                   = 1000
+	plannedHostsPerStep, planStepInterval = 512, 40 * time.Millisecond
 	// The estimate uses the last maxSampleCount completed attempts that are resident, and without any assumedTransferRate.
 	maxSampleCount      = 1000
 	assumedTransferRate = 1 << 30
@@ -39,9 +40,46 @@ type Planner struct {
 	provenCount, maxMigrations int
 }
 
-// PreparePlan is the part of the operator API's PlanWave that needs the core.
+// planPreparation is the state of a plan that still needs the core.
+type planPreparation struct {
+	*Planner
+	scheduler      *Scheduler
+	remainingHosts []*Host
+	sources        []*placement.Host
+	restrictions   map[*placement.VM]placement.Restrictions
+}
+
+// PreparePlan is the part of the operator API's PlanWave that needs the core, in one step.
 func (service Service) PreparePlan(request *apiv1.PlanWaveRequest) (*Planner, error) {
+	p, err := service.scheduler.newPlanPreparation(request)
+	if err != nil {
+		return nil, err
+	}
+	p.examineHosts(len(p.remainingHosts))
+	return p.cloneFleet(), nil
+}
+
+// PreparePlanInSteps is PreparePlan that examines plannedHostsPerStep hosts in each poll.
+func (service Service) PreparePlanInSteps(request *apiv1.PlanWaveRequest) (query apicall.Query[*Planner], err error) {
 	s := service.scheduler
+	p, err := s.newPlanPreparation(request)
+	if err != nil {
+		return query, err
+	}
+	topic := apicall.Topic{WaveID: s.environment.NewID()}
+	return apicall.Query[*Planner]{Topics: []apicall.Topic{topic}, Poll: func() (*Planner, bool, error) {
+		// The hosts of a gateway that has just failed would count as disconnected.
+		if s.environment.IsWarm() {
+			if p.examineHosts(plannedHostsPerStep); len(p.remainingHosts) == 0 {
+				return p.cloneFleet(), true, nil
+			}
+		}
+		s.clock.Schedule(s.clock.Now().Add(planStepInterval), func() { s.environment.Notify(topic) })
+		return nil, false, nil
+	}}, nil
+}
+
+func (s *Scheduler) newPlanPreparation(request *apiv1.PlanWaveRequest) (*planPreparation, error) {
 	hosts, policy, err := s.selectWaveHosts(request.Wave)
 	if err != nil {
 		return nil, err
@@ -51,25 +89,37 @@ func (service Service) PreparePlan(request *apiv1.PlanWaveRequest) (*Planner, er
 	}
 	plan := &apiv1.WavePlan{Policy: policy, HostCount: uint32(len(hosts)), StageHostCounts: []uint32{0}}
 	s.measureTransferRate(plan)
-	p := &Planner{plan: plan, patchNs: request.PatchNs, provenCount: s.countRolloutProofs(policy.Rollout, hosts), maxMigrations: s.config.MaxMigrations}
-	var sources []*placement.Host
-	for _, h := range hosts {
+	return &planPreparation{
+		Planner:   &Planner{plan: plan, patchNs: request.PatchNs, provenCount: s.countRolloutProofs(policy.Rollout, hosts), maxMigrations: s.config.MaxMigrations},
+		scheduler: s, remainingHosts: hosts, restrictions: map[*placement.VM]placement.Restrictions{},
+	}, nil
+}
+
+func (p *planPreparation) examineHosts(maxCount int) {
+	plan, count := p.plan, min(maxCount, len(p.remainingHosts))
+	for _, h := range p.remainingHosts[:count] {
 		for _, v := range h.vms {
 			if v.GetShownHost() == h {
 				plan.VmCount++
 				addThrottlePrediction(plan, v)
 			}
 		}
-		blockers := s.listPlanBlockers(h, time.Duration(policy.Options.GetMaxPauseNs()))
+		blockers := p.scheduler.listPlanBlockers(h, time.Duration(plan.Policy.Options.GetMaxPauseNs()))
 		if plan.Blockers = append(plan.Blockers, blockers...); len(blockers) == 0 {
-			sources, p.candidates = append(sources, &h.load), append(p.candidates, &admission.Candidate{StaysCordoned: h.IsOutOfService() && !h.HasWaveCordon()})
+			p.sources, p.candidates = append(p.sources, &h.load), append(p.candidates, &admission.Candidate{StaysCordoned: h.IsOutOfService() && !h.HasWaveCordon()})
+			p.scheduler.fleet.CopyRestrictions(&h.load, p.restrictions)
 		}
 	}
-	p.fleet, sources = s.fleet.Clone(sources)
+	p.remainingHosts = p.remainingHosts[count:]
+}
+
+func (p *planPreparation) cloneFleet() *Planner {
+	var sources []*placement.Host
+	p.fleet, sources = p.scheduler.fleet.Clone(p.sources, p.restrictions)
 	for index, source := range sources {
 		p.candidates[index].Host = source
 	}
-	return p, nil
+	return p.Planner
 }
 
 // Run does not use the core. It may be called once.
