@@ -37,7 +37,7 @@ A pause is a chain of wake-ups, so on a busy host its length is mostly waiting f
 
 - The source announces the pause and waits for the answer. Both agents and both stand-in guests then run in the real-time scheduling class until it ends, or for at most 300 ms. This needs `CAP_SYS_NICE` or an `RLIMIT_RTPRIO` of 2, which the systemd unit sets; without either, or with `--realtime-pause=false`, pauses run at normal priority.
 - In a synchronized drain, a stand-in guest's pause is announced up to 600 ms before the barrier's time, and the agents have priority from then on. The pauses then coincide, because no announcement waits behind another VM's pause.
-- A host starts its synchronized attempts 350 ms apart. Their destination touches 6 KiB of heap per pending request, for 128 to 2,048 requests. From the announcement until 400 ms after the barrier, both agents' heaps may grow by 192 MiB without a collection.
+- The destination of a synchronized attempt touches 6 KiB of heap per pending request, for 128 to 2,048 requests. From the announcement until 400 ms after the barrier, both agents' heaps may grow by 192 MiB without a collection.
 - A replay of over 128 requests waits for the host's pauses, for at most 120 ms, and among four or more pauses so does every first request. The start of its disk does not.
 - After four or more pauses at once, a host sends the explicit fences of all its new disks together, at a random time 200 to 800 ms later. A request carries its own fence, so only the report that the disk is held waits.
 - Reports to the controller and the teardown of old copies wait for the host's pauses, for at most 300 ms. After four or more pauses at a barrier, teardowns leave the replays 1 s, and then begin 100 ms apart, within 3 s.

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"drainless/internal/platform/garbage"
-	"drainless/internal/rpc/nodepb"
 )
 
 // See journal/decisions/work-order.md for the measurements behind these values.
 const (
-	// preparationInterval separates the starts of a host's synchronized attempts. Their handshakes,
-	// launches and first rounds would otherwise all take CPU time from the guests at one moment.
-	preparationInterval = 350 * time.Millisecond
 	// From a barrier's announcement until replayDuration after its time, the heap
 	// may grow by replayAllowanceBytes without a collection.
 	replayDuration       = 400 * time.Millisecond
@@ -23,14 +19,6 @@ const (
 	minReservedReplayCount = 128
 	maxReservedReplayCount = 2048
 )
-
-// waitForPreparationTurn delays only an attempt that waits for a barrier afterwards.
-func (e *Endpoint) waitForPreparationTurn(ctx context.Context, command *nodepb.StartAttempt) error {
-	if !command.Options.GetWaitForBarrier() {
-		return nil
-	}
-	return e.preparations.Wait(ctx)
-}
 
 // postponeCollection keeps the garbage collector out of the pauses that begin after lead, and out of their replays.
 func postponeCollection(lead time.Duration) {

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"drainless/internal/agent/pacer"
 	"drainless/internal/agent/priority"
 	"drainless/internal/handoff"
+	"drainless/internal/platform/processors"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
@@ -74,12 +74,11 @@ type Config struct {
 // Endpoint is a host's end of all connections to other hosts. It is safe for concurrent use.
 type Endpoint struct {
 	// heldPhases has a channel for each attemptPhase at which Config.OnPhase holds an attempt.
-	heldPhases sync.Map
-	config     Config
-	bulkSlots  *semaphore.Weighted
-	budget     *peerBudget
-	// preparations spaces the starts of synchronized attempts.
-	preparations *rate.Limiter
+	heldPhases   sync.Map
+	config       Config
+	bulkSlots    *semaphore.Weighted
+	budget       *peerBudget
+	preparations *preparationGate
 	// streams maps an attemptKey to the *stream that its Prepare has opened.
 	streams sync.Map
 }
@@ -92,7 +91,7 @@ func NewPacer() *pacer.Pacer { return pacer.New(getMaxWriterCount()) }
 // NewEndpoint returns an Endpoint that does not accept connections yet.
 func NewEndpoint(config Config) *Endpoint {
 	config.Transport = config.Transport.WithProtocols(append(handoffProtocol.ListNames(), config.OtherProtocols...))
-	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), budget: newPeerBudget(), preparations: rate.NewLimiter(rate.Every(preparationInterval), 1)}
+	return &Endpoint{config: config, bulkSlots: semaphore.NewWeighted(bulkSlotCount), budget: newPeerBudget(), preparations: newPreparationGate(processors.ReadIdleTime)}
 }
 
 // Listen returns the listener for Serve.

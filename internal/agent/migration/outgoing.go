@@ -42,7 +42,7 @@ type outgoingLink struct {
 
 // Dial is a Dialer.
 func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link, error) {
-	if err := e.waitForPreparationTurn(ctx, command); err != nil {
+	if err := e.preparations.waitForTurn(ctx); err != nil {
 		return nil, err
 	}
 	defer processors.Reserve()() // Disk requests must not wait behind the TLS handshake.
