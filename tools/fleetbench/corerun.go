@@ -119,15 +119,16 @@ func (r *coreRun) startTerm(editRecord func(record.Record)) error {
 		}
 		return value
 	})
-	var interner record.SegmentInterner
-	for _, value := range records {
-		if interner.Intern(value); editRecord != nil {
+	index := core.NewIndex()
+	records = slices.DeleteFunc(records, func(value record.Record) bool {
+		if editRecord != nil {
 			editRecord(value)
 		}
-	}
+		return index.Put(value)
+	})
 	r.coreTerm = &coreTerm{waitingHosts: slices.Clone(r.hosts), waitingStores: slices.Clone(r.stores), receivers: map[core.Session]func(proto.Message){}}
 	var err error
-	r.core, err = core.New(core.Config{
+	r.core, err = index.NewCore(core.Config{
 		Sink: r, Random: rand.New(rand.NewPCG(r.world.Random.Uint64(), 0)), Signer: r.signer, Verifier: verifyInsecurely, Logger: slog.New(slog.DiscardHandler),
 		Features: feature.List(), StoreDeadAfter: r.storeDeadAfter, MaxRebuilds: maxRebuilds, MaxMigrations: maxMigrations, MigrationHistory: 100_000,
 	}, records, r.world.Now())

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -21,11 +22,14 @@ import (
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/testing/diskplan"
 )
 
 const vmsPerHost = 15
+
+var snapshotsPerVM = flag.Int("snapshots-per-vm", 7, "the snapshots of each VM in BenchmarkTakeover")
 
 type segmentName struct {
 	diskID uint64
@@ -38,22 +42,25 @@ type benchmarkFleet struct {
 	hostHellos  map[string]*nodepb.HostHello
 	storeHellos map[string]*nodepb.StoreHello
 	segments    map[string][]segmentName
+	// cutIDs is keyed by disk id.
+	cutIDs map[uint64][]uint64
 	// copysetBytes has the size of the segments of each three store nodes, and storeBytes that of each node.
 	copysetBytes map[[3]string]uint64
 	storeBytes   map[string]uint64
 }
 
 // buildFleet places each disk with the controller's code. prefix begins each name.
-func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
+func buildFleet(b testing.TB, prefix string, hostCount, snapshotsPerVM int) *benchmarkFleet {
 	f := &benchmarkFleet{hostHellos: map[string]*nodepb.HostHello{}, storeHellos: map[string]*nodepb.StoreHello{}, segments: map[string][]segmentName{}}
-	f.copysetBytes, f.storeBytes = map[[3]string]uint64{}, map[string]uint64{}
+	f.copysetBytes, f.storeBytes, f.cutIDs = map[[3]string]uint64{}, map[string]uint64{}, map[uint64][]uint64{}
 	add := func(value record.Record) { f.changes = append(f.changes, record.Encode(value)) }
+	add(&record.Feature{Name: feature.SnapshotManifests.Name})
 	random := rand.New(rand.NewPCG(rand.Uint64(), 1))
 	planner, storeCount := diskplan.New(random), hostCount/diskplan.HostsPerStore
 	for index := range storeCount {
 		name, position := fmt.Sprint(prefix, "store-", index), &nodepb.StorePosition{Incarnation: random.Uint64()}
 		stored := planner.AddStore(name, fmt.Sprintf("10.1.%d.%d:7410", index/250, index%250), prefix+diskplan.FormatRack(index, storeCount), position.Incarnation)
-		f.storeHellos[name] = &nodepb.StoreHello{Address: stored.Address, FailureDomain: stored.FailureDomain, Position: position}
+		f.storeHellos[name] = &nodepb.StoreHello{Address: stored.Address, FailureDomain: stored.FailureDomain, Position: position, Features: stored.Features}
 		add(stored)
 	}
 	for hostIndex := range hostCount {
@@ -69,8 +76,14 @@ func buildFleet(b *testing.B, prefix string, hostCount int) *benchmarkFleet {
 				for segmentIndex, segment := range disk.Segments {
 					f.addSegment(segmentName{disk.Id, uint32(segmentIndex)}, segment, disk.SizeBytes/uint64(len(disk.Segments)))
 				}
-				spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name})
+				spec.Disks = append(spec.Disks, &apiv1.DiskSpec{Id: disk.Id, Name: disk.Name, SizeBytes: disk.SizeBytes})
 				add(disk.Disk)
+			}
+			for _, snapshot := range diskplan.BuildSnapshots(random, spec, snapshotsPerVM) {
+				add(snapshot)
+				for _, disk := range snapshot.Disks {
+					f.cutIDs[disk.Id] = append(f.cutIDs[disk.Id], snapshot.CutId)
+				}
 			}
 			add(&record.Vm{Spec: spec, LastGrantNumber: 1, IsActive: true, Owner: &record.Holder{Host: host, BootId: 1, GrantNumber: 1, AttemptId: 1}})
 			hello.Copies = append(hello.Copies, &nodepb.CopyReport{VmId: spec.Id, State: nodepb.CopyState_COPY_STATE_RUNNING, GrantNumber: 1, AttemptId: 1})
@@ -109,20 +122,29 @@ func reportPlacement(b *testing.B, parts []*benchmarkFleet) {
 }
 
 // decodeRecords returns what a follower's cache has, and the size of the encoded records.
-func decodeRecords(b *testing.B, parts []*benchmarkFleet) (records []record.Record, totalBytes int) {
+func decodeRecords(b testing.TB, parts []*benchmarkFleet) (index *core.Index, records []record.Record, totalBytes int) {
 	var changes []record.Change
 	for _, part := range parts {
 		changes, part.changes = append(changes, part.changes...), nil
 	}
 	slices.SortFunc(changes, func(a, b record.Change) int { return strings.Compare(a.Key, b.Key) })
-	var interner record.SegmentInterner
+	changes = slices.CompactFunc(changes, func(a, b record.Change) bool { return a.Key == b.Key })
+	index = core.NewIndex()
 	for _, change := range changes {
 		value, err := record.Decode(change.Key, change.Value)
 		require.NoError(b, err)
-		interner.Intern(value)
-		records, totalBytes = append(records, value), totalBytes+len(change.Key)+len(change.Value)
+		if totalBytes += len(change.Key) + len(change.Value); !index.Put(value) {
+			records = append(records, value)
+		}
 	}
-	return records, totalBytes
+	return index, records, totalBytes
+}
+
+func measureHeapMebibytes() float64 {
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return float64(memory.HeapAlloc) / coretest.Mebibyte
 }
 
 func measureDuration(run func()) time.Duration {
@@ -150,6 +172,24 @@ func (f *benchmarkFleet) connectStores(running *core.Core) (duration time.Durati
 	return duration
 }
 
+// reportSnapshots returns the time that the core has taken.
+func (f *benchmarkFleet) reportSnapshots(running *core.Core) (duration time.Duration) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, hello := range f.storeHellos {
+		heartbeat := &nodepb.StoreHeartbeat{Position: hello.Position, CapacityBytes: diskplan.StoreCapacityBytes}
+		for _, segment := range f.segments[name] {
+			if cutIDs := f.cutIDs[segment.diskID]; len(cutIDs) > 0 {
+				heartbeat.Snapshots = append(heartbeat.Snapshots, diskplan.BuildSnapshotReport(random, segment.diskID, segment.index, cutIDs))
+			}
+		}
+		duration += measureDuration(func() {
+			running.HandleStoreHeartbeat(name, heartbeat)
+			running.Settle()
+		})
+	}
+	return duration
+}
+
 // BenchmarkTakeover measures a new leader's work for a fleet with real disk sizes. Use -benchtime 1x.
 // To save time, the disks of each 4,000 hosts are placed in parallel, on 500 store nodes of their own.
 func BenchmarkTakeover(b *testing.B) {
@@ -160,7 +200,7 @@ func BenchmarkTakeover(b *testing.B) {
 				parts := make([]*benchmarkFleet, hostCount/hostsPerPart)
 				var builders sync.WaitGroup
 				for index := range parts {
-					builders.Go(func() { parts[index] = buildFleet(b, fmt.Sprint("p", index, "-"), hostsPerPart) })
+					builders.Go(func() { parts[index] = buildFleet(b, fmt.Sprint("p", index, "-"), hostsPerPart, *snapshotsPerVM) })
 				}
 				builders.Wait()
 				reportPlacement(b, parts)
@@ -171,19 +211,19 @@ func BenchmarkTakeover(b *testing.B) {
 }
 
 func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
-	records, recordBytes := decodeRecords(b, parts)
-	runtime.GC()
+	index, records, recordBytes := decodeRecords(b, parts)
+	b.ReportMetric(measureHeapMebibytes(), "follower-MiB")
 	gcPercent := debug.SetGCPercent(-1) // As in a real takeover.
 	var running *core.Core
 	b.ReportMetric(measureDuration(func() {
 		var err error
-		running, err = core.New(core.Config{Sink: coretest.DiscardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, records, time.Now())
+		running, err = index.NewCore(core.Config{Sink: coretest.DiscardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, records, time.Now())
 		require.NoError(b, err)
 		running.Start(time.Now())
 	}).Seconds(), "s/indexing")
 	debug.SetGCPercent(gcPercent)
 
-	var hostDuration, storeDuration time.Duration
+	var hostDuration, storeDuration, snapshotDuration time.Duration
 	var hostNames []string
 	for _, part := range parts {
 		hostNames = slices.AppendSeq(hostNames, maps.Keys(part.hostHellos))
@@ -194,10 +234,12 @@ func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
 			}
 		})
 		storeDuration += part.connectStores(running)
+		snapshotDuration += part.reportSnapshots(running)
 	}
 	clear(parts)
 	b.ReportMetric(hostDuration.Seconds(), "s/hellos")
 	b.ReportMetric(storeDuration.Seconds(), "s/store-hellos")
+	b.ReportMetric(snapshotDuration.Seconds(), "s/snapshot-reports")
 	b.ReportMetric(measureDuration(func() {
 		_, err := running.ListVMs(&apiv1.ListVmsRequest{States: []apiv1.VmState{coretest.StateLost}})
 		require.NoError(b, err)
@@ -215,13 +257,10 @@ func measureTakeover(b *testing.B, parts []*benchmarkFleet) {
 	b.ReportMetric(measureDuration(func() { require.Empty(b, planner.Run().Blockers) }).Seconds(), "s/plan-unlocked")
 	planner = nil
 
-	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
+	b.ReportMetric(measureHeapMebibytes(), "MiB")
 	status := running.GetClusterStatus()
 	require.Zero(b, status.DegradedSegmentCount)
 	require.Equal(b, status.VmCount, status.RunningVmCount)
-	b.ReportMetric(float64(memory.HeapAlloc)/coretest.Mebibyte, "MiB")
 	b.ReportMetric(float64(recordBytes)/coretest.Mebibyte, "record-MiB")
 	b.ReportMetric(float64(status.SegmentCount), "segments")
 }

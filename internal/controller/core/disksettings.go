@@ -11,7 +11,6 @@ import (
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/calls"
 	"drainless/internal/controller/core/writes"
-	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -161,17 +160,12 @@ func applyDiskChange(c *Core, d *disk, hasNewConfiguration bool) {
 }
 
 // resumeGrowth continues the requests of earlier terms, once the disks are loaded.
-func resumeGrowth(c *Core, records []record.Record) {
-	for _, value := range record.Select[*record.Disk](records) {
-		if value.RequestedBytes <= value.SizeBytes {
-			continue
+func resumeGrowth(c *Core, diskID uint64) {
+	c.clock.Schedule(c.clock.Now(), func() {
+		if d := c.disks[diskID]; d != nil {
+			c.storage.RequestGrowth(d.Disk, d.RequestedBytes)
 		}
-		c.clock.Schedule(c.clock.Now(), func() {
-			if d := c.disks[value.Id]; d != nil {
-				c.storage.RequestGrowth(d.Disk, d.RequestedBytes)
-			}
-		})
-	}
+	})
 }
 
 func (v *vm) getDiskRevision() (revision uint64) {

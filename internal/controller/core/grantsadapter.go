@@ -14,8 +14,8 @@ import (
 // grantsEnvironment implements grants.Environment.
 type grantsEnvironment struct{ c *Core }
 
-func newGrantManager(c *Core) *grants.Manager {
-	return grants.New(grants.Config{
+func configureGrants(c *Core) {
+	c.grants.Configure(grants.Config{
 		Environment: grantsEnvironment{c}, Writes: c.writes, Clock: c.clock, Storage: c.storage, Signer: c.config.Signer, OnSurveyEnded: c.scheduler.ReleaseSurveySlots,
 	})
 }

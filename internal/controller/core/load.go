@@ -13,8 +13,9 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
-	"drainless/internal/controller/core/segments"
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/timers"
+	"drainless/internal/controller/core/wave"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/parallel"
@@ -25,18 +26,26 @@ const defaultTombstoneCount = 100_000
 // ErrInconsistent reports records that no controller can have written.
 var ErrInconsistent = errors.New("the records in etcd contradict each other")
 
-// New returns the core of a term that starts at now. It takes ownership of
-// records, which are in key order. Every node starts as disconnected.
+// New is NewCore for an empty Index.
 func New(config Config, records []record.Record, now time.Time) (*Core, error) {
-	vmRecords, diskRecords := record.Select[*record.Vm](records), record.Select[*record.Disk](records)
+	return NewIndex().NewCore(config, records, now)
+}
+
+// NewCore returns the core of a term that starts at now. It ends the use of x, and takes ownership
+// of the further records, which are in key order. Every node starts as disconnected.
+func (x *Index) NewCore(config Config, records []record.Record, now time.Time) (*Core, error) {
+	records = slices.DeleteFunc(slices.Clone(records), x.Put)
+	x.writes.SetSink(config.Sink)
 	c := &Core{
 		config:       config,
 		clock:        timers.NewClock(now),
-		writes:       writes.NewGroup(config.Sink),
-		storageState: newStorageState(len(diskRecords)),
+		writes:       x.writes,
+		storageState: storageState{disks: x.disks, disksByName: x.disksByName, grants: x.grants, probeSessions: map[string]Session{}},
 		restoreState: restoreState{unknownVMsByDisk: map[uint64][]uint64{}},
 		hosts:        map[string]*host{},
-		vms:          make(map[uint64]*vm, len(vmRecords)),
+		vms:          x.vms,
+		vmsByName:    x.vmsByName,
+		vmsByNIC:     x.vmsByNIC,
 		unknownVMs:   map[uint64]*vm{},
 	}
 	c.clock.AfterCallback, c.vmPolls = c.writes.Flush, timers.NewPollQueue(c.clock)
@@ -48,83 +57,104 @@ func New(config Config, records []record.Record, now time.Time) (*Core, error) {
 		Environment: featuresEnvironment{c}, Writes: c.writes, Clock: c.clock, Logger: config.Logger,
 		Features: config.Features, ControllerDeadAfter: max(config.StoreDeadAfter, warmupTimeout),
 	}, record.Select[*record.Feature](records))
-	c.loadStores(records)
+	c.loadStores(x, records)
 	c.loadMachines(records)
-	c.grants = newGrantManager(c)
+	configureGrants(c)
 	if err := c.scheduler.Load(records); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInconsistent, err)
 	}
-	if err := c.loadDisksAndVMs(diskRecords, vmRecords); err != nil {
+	x.segments.LoadRemainingGroups()
+	if err := c.loadVMs(); err != nil {
 		return nil, err
 	}
-	c.Snapshots.RecountSegments()
+	c.resumeDisks()
 	if err := c.loadAttempts(records); err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
-// loadDisksAndVMs is most of a takeover, so it builds its indexes in parallel. The result
-// is deterministic: they share nothing, and only that of the segments can add a store's record.
-func (c *Core) loadDisksAndVMs(diskRecords []*record.Disk, vmRecords []*record.Vm) error {
-	vms := parallel.Map(vmRecords, func(value *record.Vm) *vm {
-		for _, holder := range []*record.Holder{value.Owner, value.Start.GetTarget()} {
-			if holder != nil && c.hosts[holder.Host] == nil {
-				return nil
-			}
-		}
-		upgradeVM(value)
-		return c.newVM(value)
-	})
-	if index := slices.Index(vms, nil); index >= 0 {
-		value := vmRecords[index]
-		return fmt.Errorf("%w: VM %q names host %q or %q, which has no record", ErrInconsistent, value.Spec.Name, value.Owner.GetHost(), value.Start.GetTarget().GetHost())
-	}
-	var err error
-	stored := parallel.Map(diskRecords, c.storage.NewDisk)
-	parallel.RunAll(func() { c.storage.LoadDisks(stored) }, func() { err = c.indexDisksAndVMs(stored, vms) })
-	return err
+// loadedVM has what the later passes of loadVMs need, so that the sequential ones have no cache miss.
+type loadedVM struct {
+	vm *vm
+	// owner is nil unless the VM only runs.
+	owner    *host
+	hasGroup bool
+	err      error
 }
 
-// indexDisksAndVMs does not read the segments of stored.
-func (c *Core) indexDisksAndVMs(stored []*segments.Disk, vms []*vm) error {
-	var missingDisks []*apiv1.DiskSpec
-	parallel.RunAll(func() {
-		for _, v := range vms {
-			c.registerVM(v)
+// loadVMs is most of a takeover, so it registers the VMs that only run in parallel. The result does not depend on the processors.
+func (c *Core) loadVMs() error {
+	vms := parallel.Map(c.vmsByName.Values(), c.prepareVM)
+	bindings := make([]wave.Binding, 0, len(vms))
+	for _, loaded := range vms {
+		if loaded.err != nil {
+			return loaded.err
 		}
-	}, func() {
-		for _, v := range vms {
-			c.vms[v.Spec.Id] = v
-			c.vmsByName.Load(v.Spec.Name, v)
+		if loaded.owner == nil {
+			continue
 		}
-	}, func() {
-		c.indexDisks(stored)
-		missingDisks = parallel.Map(vms, func(v *vm) *apiv1.DiskSpec { return v.findDisks(c.disks) })
-	})
-	for index, v := range vms {
-		if missing := missingDisks[index]; missing != nil {
-			return fmt.Errorf("%w: VM %q names disk %q, which has no record", ErrInconsistent, v.Spec.Name, missing.Name)
+		if loaded.hasGroup {
+			c.scheduler.JoinGroup(&loaded.vm.schedule)
 		}
-		v.attachDisks()
+		bindings = append(bindings, wave.Binding{VM: &loaded.vm.schedule, Host: loaded.owner.schedule})
+	}
+	c.counts.vmsByState[apiv1.VmState_VM_STATE_RUNNING] += len(bindings)
+	parallel.RunAll(func() { c.scheduler.BindLoadedVMs(bindings) }, func() { attachLoadedDisks(vms) })
+	for _, loaded := range vms {
+		if loaded.owner == nil {
+			c.registerVM(loaded.vm)
+		}
 	}
 	return nil
 }
 
-func (c *Core) indexDisks(stored []*segments.Disk) {
-	disks := parallel.Map(stored, func(d *segments.Disk) *disk { return &disk{Disk: d, ledger: c.grants.NewLedger(d)} })
-	// The sequential loop would otherwise have a cache miss for each id.
-	ids := parallel.Map(stored, func(d *segments.Disk) uint64 { return d.Id })
-	parallel.RunAll(func() {
-		for index, d := range disks {
-			c.disks[ids[index]] = d
+// prepareVM changes only v.
+func (c *Core) prepareVM(v *vm) loadedVM {
+	for _, holder := range []*record.Holder{v.Owner, v.Start.GetTarget()} {
+		if holder != nil && c.hosts[holder.Host] == nil {
+			return loadedVM{err: fmt.Errorf("%w: VM %q names host %q or %q, which has no record", ErrInconsistent, v.Spec.Name, v.Owner.GetHost(), v.Start.GetTarget().GetHost())}
 		}
-	}, func() {
-		for _, d := range disks {
-			c.disksByName.Load(d.Name, d)
-			d.ledger.QueueEarlySurvey()
+	}
+	if missing := v.findDisks(c.disks); missing != nil {
+		return loadedVM{err: fmt.Errorf("%w: VM %q names disk %q, which has no record", ErrInconsistent, v.Spec.Name, missing.Name)}
+	}
+	upgradeVM(v.Vm)
+	c.initializeVM(v)
+	for _, d := range v.disks {
+		v.grants.ListLedger(d.ledger)
+	}
+	if !v.IsActive || c.hasPendingWork(v) || v.grants.IsStale() {
+		return loadedVM{vm: v}
+	}
+	v.state, v.shownState, v.boundHosts = apiv1.VmState_VM_STATE_RUNNING, apiv1.VmState_VM_STATE_RUNNING, []*host{c.getOwner(v)}
+	return loadedVM{vm: v, owner: v.boundHosts[0], hasGroup: v.Spec.Group != ""}
+}
+
+// attachLoadedDisks gives a disk that several VMs name to the last of them.
+func attachLoadedDisks(vms []loadedVM) {
+	type attachment struct {
+		vm     *vm
+		grants *grants.Set
+	}
+	parallel.RunByKey(vms, func(loaded loadedVM, emit func(*disk, attachment)) {
+		for _, d := range loaded.vm.disks {
+			emit(d, attachment{loaded.vm, loaded.vm.grants})
 		}
+	}, func(d *disk, user attachment) {
+		d.vm = user.vm
+		d.ledger.JoinSet(user.grants)
 	})
+}
+
+// resumeDisks follows loadVMs.
+func (c *Core) resumeDisks() {
+	isGrowing := func(d *disk) bool { return d.RequestedBytes > d.SizeBytes }
+	for _, d := range parallel.Filter(c.disksByName.Values(), func(d *disk) bool { return isGrowing(d) || d.ledger.MayNeedEarlySurvey() }) {
+		if d.ledger.QueueEarlySurvey(); isGrowing(d) {
+			resumeGrowth(c, d.Id)
+		}
+	}
 }
 
 // Start must precede every other call. It is separate from New, which takes

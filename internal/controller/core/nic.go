@@ -17,19 +17,16 @@ type nicKey struct{ network, macAddress string }
 
 func getNICKey(nic *apiv1.NicSpec) nicKey { return nicKey{nic.Network, nic.MacAddress} }
 
-func (c *Core) indexNICs(v *vm) {
-	if c.vmsByNIC == nil {
-		c.vmsByNIC = map[nicKey]*vm{}
-	}
+func indexNICs(vmsByNIC map[nicKey]*vm, v *vm) {
 	for _, nic := range v.Spec.Nics {
-		c.vmsByNIC[getNICKey(nic)] = v
+		vmsByNIC[getNICKey(nic)] = v
 	}
 }
 
-func (c *Core) unindexNICs(v *vm) {
+func unindexNICs(vmsByNIC map[nicKey]*vm, v *vm) {
 	for _, nic := range v.Spec.Nics {
-		if key := getNICKey(nic); c.vmsByNIC[key] == v {
-			delete(c.vmsByNIC, key)
+		if key := getNICKey(nic); vmsByNIC[key] == v {
+			delete(vmsByNIC, key)
 		}
 	}
 }

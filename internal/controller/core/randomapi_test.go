@@ -83,7 +83,7 @@ func TestRandomCallsAndRestores(t *testing.T) {
 func newGenerator(t *testing.T, seed uint64) *generator {
 	g := &generator{Cluster: coretest.NewCluster(t, seed, 4, 4+2*int(seed%2)), random: rand.New(rand.NewPCG(seed, 1))}
 	if seed%3 == 0 {
-		g.Config.SnapshotLimits = snapshots.Limits{SnapshotCount: 4, SegmentCount: 8, TombstoneCount: 4}
+		g.Config.SnapshotLimits = snapshots.Limits{SnapshotCount: 4, DiskCount: 8, SegmentCount: 8, TombstoneCount: 4}
 		g.RestartController(0)
 		g.Sleep(time.Second)
 	}

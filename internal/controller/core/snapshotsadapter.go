@@ -11,11 +11,11 @@ import (
 	"drainless/internal/rpc/feature"
 )
 
-func loadSnapshots(c *Core, records []record.Record) *snapshots.Manager {
+func loadSnapshots(c *Core, index *snapshots.Index, records []record.Record) *snapshots.Manager {
 	return snapshots.Load(snapshots.Config{
 		Environment: snapshotsEnvironment{storageEnvironment{c}}, Grants: c, Storage: c.storage, Writes: c.writes, Clock: c.clock,
 		Dispatcher: c.dispatcher, Requests: c.requests, Random: c.config.Random, Signer: c.config.Signer, Limits: c.config.SnapshotLimits,
-	}, records)
+	}, index, records)
 }
 
 // snapshotsEnvironment implements snapshots.Environment.

@@ -31,19 +31,14 @@ type storageState struct {
 	probeSessions map[string]Session
 }
 
-func newStorageState(diskCount int) storageState {
-	return storageState{disks: make(map[uint64]*disk, diskCount), probeSessions: map[string]Session{}}
-}
-
-func (c *Core) loadStores(records []record.Record) {
-	c.storage = segments.New(segments.Config{
+func (c *Core) loadStores(index *Index, records []record.Record) {
+	c.storage = index.segments.NewManager(segments.Config{
 		Environment: storageEnvironment{c}, Writes: c.writes, Random: c.config.Random, Signer: c.config.Signer, Verifier: c.config.Verifier,
 		Logger: c.config.Logger, DeadAfter: c.config.StoreDeadAfter, MaxRebuilds: c.config.MaxRebuilds, MinRebalanceBytes: c.config.MinRebalanceBytes,
 		MaxCellHostCount: c.config.MaxCellHostCount,
 	}, record.Select[*record.Store](records))
-	resumeGrowth(c, records)
 	c.storeService = segments.NewService(c.storage, c.requests, func(s *segments.Store) { c.Machines.ApproveStore(s) })
-	c.Snapshots = loadSnapshots(c, records)
+	c.Snapshots = loadSnapshots(c, index.snapshots, records)
 }
 
 // ConnectStore answers the Hello that starts session.

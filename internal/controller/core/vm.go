@@ -77,7 +77,10 @@ func (v *vm) edit() *record.Vm { return writes.Edit(v.writes, v.Vm) }
 // attachDisks completes addVM for a VM whose disks all have records.
 func (c *Core) attachDisks(v *vm) {
 	v.findDisks(c.disks)
-	v.attachDisks()
+	for _, d := range v.disks {
+		d.vm = v
+		v.grants.AttachDisk(d.ledger)
+	}
 }
 
 // findDisks sets v.disks. It returns the first disk that has no record, or nil.
@@ -90,18 +93,21 @@ func (v *vm) findDisks(disks map[uint64]*disk) *apiv1.DiskSpec {
 	return nil
 }
 
-// attachDisks follows findDisks.
-func (v *vm) attachDisks() {
-	for _, d := range v.disks {
-		d.vm = v
-		v.grants.AttachDisk(d.ledger)
-	}
+func allocateVM(value *record.Vm, group *writes.Group) *vm {
+	return &vm{Vm: value, writes: group, disks: make([]*disk, len(value.Spec.ListStoreDisks()))}
+}
+
+// initializeVM follows allocateVM. It changes only v, and is safe for concurrent use.
+func (c *Core) initializeVM(v *vm) {
+	v.schedule = c.scheduler.NewVM(v.Vm, waveVM{c, v})
+	v.calls = c.dispatcher.NewSet(v.Spec.Id, waveVM{c, v})
+	v.grants = c.grants.NewSet(v.Vm, grantsVM{c, v})
 }
 
 // newVM returns a VM that is in no index.
 func (c *Core) newVM(value *record.Vm) *vm {
-	v := &vm{Vm: value, writes: c.writes, disks: make([]*disk, len(value.Spec.ListStoreDisks()))}
-	v.schedule = c.scheduler.NewVM(value, waveVM{c, v})
+	v := allocateVM(value, c.writes)
+	c.initializeVM(v)
 	return v
 }
 
@@ -112,23 +118,27 @@ func (c *Core) addVM(value *record.Vm) *vm {
 	v := c.newVM(value)
 	c.vms[v.Spec.Id] = v
 	c.vmsByName.Load(v.Spec.Name, v)
+	indexNICs(c.vmsByNIC, v)
 	c.registerVM(v)
 	return v
 }
 
-// registerVM is the part of addVM that needs neither vms nor vmsByName.
+// registerVM is the part of addVM that an Index lacks. loadVMs has its own form for a VM that only runs.
 func (c *Core) registerVM(v *vm) {
-	value := v.Vm
-	v.calls = c.dispatcher.NewSet(value.Spec.Id, waveVM{c, v})
-	c.indexNICs(v)
 	c.indexUnfencedSources(v)
 	c.counts.vmsByState[v.shownState]++
-	v.grants = c.grants.NewSet(value, grantsVM{c, v})
+	v.grants.WatchStaleness()
 	c.scheduler.JoinGroup(&v.schedule)
 	c.updateIndexes(v)
-	if v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.findChangingDisk() >= 0 || v.IsLost && v.AutoRestart || v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId) {
+	if c.hasPendingWork(v) {
 		c.vmQueue.Push(v)
 	}
+}
+
+// hasPendingWork reports whether the record of v alone asks for a step.
+func (c *Core) hasPendingWork(v *vm) bool {
+	return v.Start != nil || v.Stop != nil || v.Move != nil || len(v.UnfencedSources) > 0 || v.findChangingDisk() >= 0 || v.IsLost && v.AutoRestart ||
+		v.IsActive && c.getOwner(v).hasLostBoot(v.Owner.BootId)
 }
 
 // recordCopyReport keeps what only this report says, since a report without a copy is not retained.
@@ -222,7 +232,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool, permit grants.Permit) {
 	c.scheduler.LeaveGroup(&v.schedule)
 	delete(c.vms, v.Spec.Id)
 	c.vmsByName.Delete(v.Spec.Name)
-	c.unindexNICs(v)
+	unindexNICs(c.vmsByNIC, v)
 	c.unindexUnfencedSources(v)
 	c.writes.Delete(v.Vm)
 	for _, h := range v.reporters {

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/metadata"
@@ -31,6 +32,7 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/controller/witness"
 	"drainless/internal/platform/clock"
+	"drainless/internal/platform/parallel"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -54,8 +56,20 @@ const (
 // unreadableError reports state that no retry can read.
 type unreadableError struct{ error }
 
+// Index keeps some kinds of records in the form that a leader needs. It is core.Index.
+type Index interface {
+	// Put reports whether the index has taken value.
+	Put(value record.Record) bool
+	Delete(key string)
+	AppendRecords(records []record.Record) []record.Record
+	CountRecords() int
+}
+
 // Election is one controller's part in choosing the leader.
 type Election struct {
+	// NewIndex, unless nil, returns an empty Index. Set it before WaitForTerm.
+	NewIndex func() Index
+
 	client        *clientv3.Client
 	name, address string
 	originHash    uint32
@@ -123,8 +137,9 @@ func (e *Election) HasFollowedSince(termNumber uint64) bool {
 
 // cache is a follower's copy of everything under keyPrefix, except the contents of archives.
 type cache struct {
+	// records has those that index, which may be nil, has not taken.
 	records        btree.Map[string, record.Record]
-	segments       record.SegmentInterner
+	index          Index
 	leadership     *record.Leadership
 	leaderRevision int64
 	leaderValue    []byte
@@ -158,13 +173,13 @@ func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 		c.leadership, err = record.DecodeLeadership(value)
 		c.leaderRevision, c.leaderValue = revision, value
 	case value == nil:
-		c.records.Delete(shortKey)
+		if c.records.Delete(shortKey); c.index != nil {
+			c.index.Delete(shortKey)
+		}
 	default:
 		var decoded record.Record
-		decoded, err = record.Decode(shortKey, value)
-		if _, isArchiveContent := decoded.(*record.ArchiveContent); err == nil && !isArchiveContent {
-			c.segments.Intern(decoded)
-			c.records.Load(shortKey, decoded)
+		if decoded, err = record.Decode(shortKey, value); err == nil {
+			c.putRecord(decoded)
 		}
 	}
 	if err != nil {
@@ -173,8 +188,29 @@ func (c *cache) apply(key string, value []byte, revision int64) (err error) {
 	return nil
 }
 
+func (c *cache) putRecord(value record.Record) {
+	if _, isArchiveContent := value.(*record.ArchiveContent); !isArchiveContent && (c.index == nil || !c.index.Put(value)) {
+		c.records.Load(value.GetKey(), value)
+	}
+}
+
+// applyPage is apply for each of entries. It decodes in parallel, since a load must end before etcd compacts its revision.
+func (c *cache) applyPage(entries []*mvccpb.KeyValue) error {
+	for index, decoded := range parallel.Map(entries, func(entry *mvccpb.KeyValue) record.Record {
+		decoded, _ := record.Decode(strings.TrimPrefix(string(entry.Key), keyPrefix), entry.Value) // apply takes the leader key, and reports any error.
+		return decoded
+	}) {
+		if entry := entries[index]; decoded != nil && entry.Value != nil {
+			c.putRecord(decoded)
+		} else if err := c.apply(string(entry.Key), entry.Value, entry.ModRevision); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // WaitForTerm follows the leader until this controller becomes it. It returns the new term and
-// every record except those of ReadArchive, in key order. It fails only if ctx ends or the state is unreadable.
+// every record except those of ReadArchive and of Term.Index, in key order. It fails only if ctx ends or the state is unreadable.
 func (e *Election) WaitForTerm(ctx context.Context) (*Term, []record.Record, error) {
 	ctx = clientv3.WithRequireLeader(ctx)
 	for {
@@ -291,6 +327,9 @@ func (e *Election) getTakeoverDelay(state *cache) time.Duration {
 func (e *Election) load(ctx context.Context) (*cache, error) {
 	// The leader key comes first, because it has the format version.
 	state := &cache{leadership: &record.Leadership{}}
+	if e.NewIndex != nil {
+		state.index = e.NewIndex()
+	}
 	leaderCtx, cancel := context.WithTimeout(ctx, 4*requestTimeout)
 	response, err := e.client.Get(leaderCtx, leaderKey)
 	cancel()
@@ -303,10 +342,8 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 		}
 	}
 	for page, isLastPage := (keyPage{entries: response.Kvs}), false; ; isLastPage = page.nextCursor == "" {
-		for _, entry := range page.entries {
-			if err := state.apply(string(entry.Key), entry.Value, entry.ModRevision); err != nil {
-				return nil, err
-			}
+		if err := state.applyPage(page.entries); err != nil {
+			return nil, err
 		}
 		// The gateway would drop its nodes if it had to wait for the records of a large fleet.
 		e.followLeader(state)
@@ -333,7 +370,7 @@ func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 	}
 	term := &Term{
 		lineage:  witness.StartLineage(previous, number, mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64()))),
-		election: e, Number: number, leaderRevision: state.leaderRevision, leaderValue: state.leaderValue,
+		election: e, Number: number, Index: state.index, leaderRevision: state.leaderRevision, leaderValue: state.leaderValue,
 		formatVersion: max(state.leadership.FormatVersion, record.OldestFormatVersion),
 	}
 	// A claim that has timed out may still be applied, so it is repeated like any other write.

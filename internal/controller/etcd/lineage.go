@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,12 +14,15 @@ var diskKeyPrefix = (&record.Disk{}).GetKey()
 // GetLineage returns the lineage of the last transaction. The caller must not modify it.
 func (t *Term) GetLineage() *record.Lineage { return t.lineage }
 
-// markAcceptedRecords applies the lineage's TakeMarks to records and to etcd. After an error, the next term repeats that.
+// markAcceptedRecords applies the lineage's TakeMarks to records, to Index and to etcd. After an error, the next term repeats that.
 func (t *Term) markAcceptedRecords(ctx context.Context, records []record.Record) error {
 	marked := proto.CloneOf(t.lineage)
 	mark := marked.TakeMarks()
 	if mark == nil {
 		return nil
+	}
+	if t.Index != nil {
+		records = t.Index.AppendRecords(slices.Clip(records))
 	}
 	var changes []record.Change
 	batchBytes := 0

@@ -42,6 +42,8 @@ type Term struct {
 	Number uint64
 	// ContinuousTerms is witness.Config.ContinuousTerms.
 	ContinuousTerms []uint64
+	// Index has the records that WaitForTerm does not return. It is nil without Election.NewIndex.
+	Index Index
 
 	election      *Election
 	sequence      uint64

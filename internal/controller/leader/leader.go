@@ -92,7 +92,7 @@ type Leader struct {
 // New returns the leader of term, which begins with records. voters is witness.Config.Voters.
 func New(name string, term *etcd.Term, records []record.Record, voters []string) *Leader {
 	l := &Leader{
-		name: name, term: term, startTime: time.Now(), closedStatus: newClosedStatus(records), lacksWitnesses: len(term.GetLineage().Witnesses) == 0,
+		name: name, term: term, startTime: time.Now(), closedStatus: newClosedStatus(getIndex(term), records), lacksWitnesses: len(term.GetLineage().Witnesses) == 0,
 		loaded: make(chan struct{}), ended: make(chan struct{}), writeQueued: make(chan struct{}, 1),
 		watchers: map[core.Topic]map[chan struct{}]struct{}{}, sessionTable: newSessionTable(),
 		trackedLinks: map[*gatewayLink]struct{}{}, reportedStreams: map[witness.Session]reportedStream{}, revocations: loadRevocations(records),
@@ -103,6 +103,14 @@ func New(name string, term *etcd.Term, records []record.Record, voters []string)
 	l.publishTracker()
 	sink{l}.Write(nil) // The last writes of the previous term may lack a witness.
 	return l
+}
+
+// getIndex returns an empty one if the election has kept none.
+func getIndex(term *etcd.Term) *core.Index {
+	if index, isKept := term.Index.(*core.Index); isKept {
+		return index
+	}
+	return core.NewIndex()
 }
 
 func (l *Leader) isLoaded() bool {
@@ -125,7 +133,7 @@ func (l *Leader) loadCore(ctx context.Context, config core.Config, records []rec
 	}
 	var loadErr error
 	err := l.runWhileRenewing(ctx, loadTimeout, func() {
-		if l.core, loadErr = core.New(config, records, time.Now()); loadErr == nil {
+		if l.core, loadErr = getIndex(l.term).NewCore(config, records, time.Now()); loadErr == nil {
 			l.core.Start(time.Now())
 		}
 	})

@@ -136,9 +136,10 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ *apiv1.GetClusterStatu
 	return result, err
 }
 
-// newClosedStatus returns what records show without a core.
-func newClosedStatus(records []record.Record) *apiv1.ClusterStatus {
+// newClosedStatus returns what index and the other records show without a core.
+func newClosedStatus(index *core.Index, records []record.Record) *apiv1.ClusterStatus {
 	result := &apiv1.ClusterStatus{}
+	index.AddCounts(result)
 	for _, value := range records {
 		switch value := value.(type) {
 		case *record.Controller:
@@ -149,11 +150,6 @@ func newClosedStatus(records []record.Record) *apiv1.ClusterStatus {
 			}
 		case *record.Store:
 			result.StoreCount++
-		case *record.Disk:
-			result.DiskCount++
-			result.SegmentCount += uint32(len(value.Segments))
-		case *record.Vm:
-			result.VmCount++
 		}
 	}
 	// No store node has reported, so no segment is known to be healthy.

@@ -29,31 +29,3 @@ func (s *Segment) BuildKey() SegmentKey {
 func (m *Member) Convert() vdisk.Member {
 	return vdisk.Member{Node: m.GetStore(), Address: m.GetAddress(), Incarnation: m.GetIncarnation(), JoinedVersion: m.GetJoinedVersion()}
 }
-
-// maxInternedCount bounds the values that a long-lived SegmentInterner keeps after their last use.
-const maxInternedCount = 1 << 20
-
-// SegmentInterner makes the equal segments of decoded disks share their memory. Its zero value is ready.
-type SegmentInterner struct{ values map[SegmentKey]*Segment }
-
-// Intern replaces the settled segments of value, if it is a Disk.
-func (i *SegmentInterner) Intern(value Record) {
-	disk, isDisk := value.(*Disk)
-	if !isDisk {
-		return
-	}
-	if i.values == nil || len(i.values) > maxInternedCount {
-		i.values = map[SegmentKey]*Segment{}
-	}
-	for index, segment := range disk.Segments {
-		if !segment.IsSettled() {
-			continue
-		}
-		key := segment.BuildKey()
-		if existing := i.values[key]; existing != nil {
-			disk.Segments[index] = existing
-		} else {
-			i.values[key] = segment
-		}
-	}
-}

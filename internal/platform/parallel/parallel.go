@@ -3,6 +3,7 @@ package parallel
 
 import (
 	"fmt"
+	"hash/maphash"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -55,4 +56,48 @@ func Map[Item, Result any](items []Item, convert func(Item) Result) []Result {
 		}
 	})
 	return results
+}
+
+// Filter returns the items for which isSelected is true, in order. The calls may be concurrent.
+func Filter[Item any](items []Item, isSelected func(Item) bool) (selected []Item) {
+	for index, result := range Map(items, isSelected) {
+		if result {
+			selected = append(selected, items[index])
+		}
+	}
+	return selected
+}
+
+// RunByKey calls expand for each item, and then apply for each emitted pair. The calls may
+// be concurrent, except those of apply with one key, which are in the order of items.
+func RunByKey[Item any, Key comparable, Value any](items []Item, expand func(item Item, emit func(Key, Value)), apply func(Key, Value)) {
+	type pair struct {
+		key   Key
+		value Value
+	}
+	partCount, seed := CountParts(len(items)), maphash.MakeSeed()
+	// buckets is indexed by the part of the items, and then by the part of the keys.
+	buckets := make([][][]pair, partCount)
+	RunParts(partCount, func(part int) {
+		start, end := GetRange(part, partCount, len(items))
+		byKey := make([][]pair, partCount)
+		for index := range byKey {
+			byKey[index] = make([]pair, 0, (end-start)/partCount*9/8)
+		}
+		emit := func(key Key, value Value) {
+			bucket := &byKey[maphash.Comparable(seed, key)%uint64(partCount)]
+			*bucket = append(*bucket, pair{key, value})
+		}
+		for _, item := range items[start:end] {
+			expand(item, emit)
+		}
+		buckets[part] = byKey
+	})
+	RunParts(partCount, func(part int) {
+		for _, byKey := range buckets {
+			for _, next := range byKey[part] {
+				apply(next.key, next.value)
+			}
+		}
+	})
 }

@@ -76,7 +76,7 @@ type Planner struct {
 func New(random *rand.Rand) *Planner {
 	env := environment{now: time.Now()}
 	config := segments.Config{Environment: env, Writes: writes.NewGroup(env), Random: random, Logger: slog.New(slog.DiscardHandler)}
-	return &Planner{manager: segments.New(config, nil), writes: config.Writes, random: random}
+	return &Planner{manager: segments.NewIndex(config.Writes).NewManager(config, nil), writes: config.Writes, random: random}
 }
 
 // AddStore returns the record of an empty store node.

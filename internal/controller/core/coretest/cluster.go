@@ -2,6 +2,7 @@
 package coretest
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
@@ -40,6 +41,8 @@ const (
 type Cluster struct {
 	// violations has the broken invariants that were reported.
 	violations map[string]bool
+	// loadedValues is Etcd at the start of the latest term.
+	loadedValues map[string][]byte
 
 	T      testing.TB
 	World  *simhost.World
@@ -164,6 +167,35 @@ func (c *Cluster) DecodeRecords() []record.Record {
 	return records
 }
 
+// followRecords returns the index and the other records of a follower that has loaded at the start of the previous term, and has applied the changes since.
+func (c *Cluster) followRecords() (index *core.Index, others []record.Record) {
+	index = core.NewIndex()
+	decode := func(values map[string][]byte, key string) record.Record {
+		value, err := record.Decode(key, values[key])
+		require.NoError(c.T, err)
+		return value
+	}
+	isIndexed := map[string]bool{}
+	for _, key := range slices.Sorted(maps.Keys(c.loadedValues)) {
+		isIndexed[key] = index.Put(decode(c.loadedValues, key))
+	}
+	for _, key := range slices.Sorted(maps.Keys(c.Etcd)) {
+		if isIndexed[key] && bytes.Equal(c.Etcd[key], c.loadedValues[key]) {
+			continue
+		}
+		if value := decode(c.Etcd, key); !index.Put(value) {
+			others = append(others, value)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(c.loadedValues)) {
+		if c.Etcd[key] == nil {
+			index.Delete(key)
+		}
+	}
+	c.loadedValues = maps.Clone(c.Etcd)
+	return index, others
+}
+
 // StartController starts a term on the committed records, unless one is running.
 func (c *Cluster) StartController() {
 	if c.Term != nil {
@@ -174,8 +206,9 @@ func (c *Cluster) StartController() {
 	config := c.Config
 	config.Sink, config.Random = started, rand.New(rand.NewPCG(c.World.Random.Uint64(), 0))
 	var err error
-	records := c.DecodeRecords()
-	started.Core, err = core.New(config, records, c.World.Now())
+	index, others := c.followRecords()
+	records := index.AppendRecords(slices.Clone(others))
+	started.Core, err = index.NewCore(config, others, c.World.Now())
 	require.NoError(c.T, err)
 	started.residentRecords = map[string]residentRecord{}
 	for _, value := range records {

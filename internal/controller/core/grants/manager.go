@@ -79,9 +79,9 @@ type Manager struct {
 	staleSets      []*Set
 }
 
-// New returns the manager of one term. The hosts' records must be loaded.
-func New(config Config) *Manager {
-	return &Manager{config: config, polls: timers.NewPollQueue(config.Clock), unreportedHost: config.FindUnreportedHost("")}
+// Configure prepares a zero Manager, which until then can only create ledgers, for one term. The hosts' records must be loaded.
+func (m *Manager) Configure(config Config) {
+	*m = Manager{config: config, polls: timers.NewPollQueue(config.Clock), unreportedHost: config.FindUnreportedHost("")}
 }
 
 // Start begins the timeouts of the imports and exports that an earlier leader has granted.

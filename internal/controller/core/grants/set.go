@@ -36,22 +36,35 @@ type Set struct {
 	pendingCollectionCount int
 }
 
-// NewSet returns the set of a VM, without disks.
+// NewSet returns the set of a VM, without disks. It is safe for concurrent use. WatchStaleness must follow.
 func (m *Manager) NewSet(value *record.Vm, vm VM) *Set {
-	s := &Set{manager: m, config: &m.config, record: value, vm: vm}
+	return &Set{manager: m, config: &m.config, record: value, vm: vm}
+}
+
+// WatchStaleness has no effect unless IsStale.
+func (s *Set) WatchStaleness() {
 	if s.IsStale() {
-		m.staleSets = append(m.staleSets, s)
+		s.manager.staleSets = append(s.manager.staleSets, s)
 	}
-	return s
 }
 
 func (s *Set) editRecord() *record.Vm { return writes.Edit(s.config.Writes, s.record) }
 
 // AttachDisk adds the ledger of a disk that the VM's spec names.
 func (s *Set) AttachDisk(l *Ledger) {
-	l.set, s.ledgers = s, append(s.ledgers, l)
+	s.ListLedger(l)
+	l.JoinSet(s)
 	l.QueueEarlySurvey()
 }
+
+// ListLedger is the part of AttachDisk that changes only s.
+func (s *Set) ListLedger(l *Ledger) { s.ledgers = append(s.ledgers, l) }
+
+// JoinSet is the part of AttachDisk that changes only l.
+func (l *Ledger) JoinSet(s *Set) { l.set = s }
+
+// MayNeedEarlySurvey reports whether QueueEarlySurvey has an effect. It is safe for concurrent use.
+func (l *Ledger) MayNeedEarlySurvey() bool { return l.needsEarlySurvey() }
 
 // ContinueDiskCounters makes the grants of a new VM continue the highest of its disks.
 func (s *Set) ContinueDiskCounters() {

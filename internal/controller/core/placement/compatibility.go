@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/platform/parallel"
 	"drainless/internal/vmm/compatibility"
 )
 
@@ -148,7 +149,7 @@ func (p *profiles) decodeMachine(encoded []byte) *apiv1.QemuMachine {
 // SetBoot records whether v runs, and the encoded apiv1.QemuMachine of that boot. An empty one keeps what is
 // known of a running VM. It must precede any other use of v, and follow each change of v.Spec.
 func (f *Fleet) SetBoot(v *VM, isRunning bool, encodedMachine []byte) {
-	key := requirementKey{SpecKey: compatibility.GetSpecKey(v.Spec), pool: v.Spec.Pool, isRunning: isRunning}
+	key := newRequirementKey(v.Spec, isRunning)
 	if isRunning {
 		if key.machine = f.decodeMachine(encodedMachine); key.machine == nil && v.requirement != nil {
 			key.machine = v.requirement.Machine
@@ -162,6 +163,39 @@ func (f *Fleet) SetBoot(v *VM, isRunning bool, encodedMachine []byte) {
 		f.runningRequirements[key.pool], f.classes = append(others, v.requirement), nil
 		f.classVersion++
 	}
+}
+
+// SetUnreportedBoots is SetBoot, in parallel, for new and running VMs without a machine. It returns the indexes of some, among which is each SpecKey.
+func (f *Fleet) SetUnreportedBoots(vms []*VM) (exampleIndexes []int) {
+	// firstIndexes has for each VM the first of its part that has the same requirement.
+	firstIndexes, partCount := make([]int, len(vms)), parallel.CountParts(len(vms))
+	parallel.RunParts(partCount, func(part int) {
+		byKey := map[requirementKey]int{}
+		for index, end := parallel.GetRange(part, partCount, len(vms)); index < end; index++ {
+			key := newRequirementKey(vms[index].Spec, true)
+			firstIndex, exists := byKey[key]
+			if !exists {
+				firstIndex, byKey[key] = index, index
+			}
+			firstIndexes[index] = firstIndex
+		}
+	})
+	for index, firstIndex := range firstIndexes {
+		if index == firstIndex {
+			f.SetBoot(vms[index], true, nil)
+			exampleIndexes = append(exampleIndexes, index)
+		}
+	}
+	parallel.RunParts(partCount, func(part int) {
+		for index, end := parallel.GetRange(part, partCount, len(vms)); index < end; index++ {
+			vms[index].requirement = vms[firstIndexes[index]].requirement
+		}
+	})
+	return exampleIndexes
+}
+
+func newRequirementKey(spec *apiv1.VmSpec, isRunning bool) requirementKey {
+	return requirementKey{SpecKey: compatibility.GetSpecKey(spec), pool: spec.Pool, isRunning: isRunning}
 }
 
 func (r *requirement) checkOffer(sourceNetworks NetworkSet, destination Offer) error {

@@ -16,7 +16,7 @@ func (clockEnvironment) GetTime() time.Time { return time.Unix(1, 0) }
 func (clockEnvironment) Schedule(time.Time, func()) {}
 
 func TestReplacedVoterThatIsAnAbsentLearnerIsStillAwaited(t *testing.T) {
-	m := New(Config{Environment: clockEnvironment{}}, []*record.Store{{Name: "a"}, {Name: "b"}, {Name: "c"}})
+	m := NewIndex(nil).NewManager(Config{Environment: clockEnvironment{}}, []*record.Store{{Name: "a"}, {Name: "b"}, {Name: "c"}})
 	previous := &record.Member{Store: "a", Incarnation: 1}
 	g := &group{segmentID: segmentID{disk: &Disk{Disk: &record.Disk{}}}, Segment: &record.Segment{
 		Members: []*record.Member{{Store: "a", Incarnation: 2}, {Store: "b", Incarnation: 3}, {Store: "c", Incarnation: 4}},

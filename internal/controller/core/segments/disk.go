@@ -90,7 +90,7 @@ func (m *Manager) addGroup(id segmentID) *group {
 
 // AddDisk saves a new record, and applies what the store nodes have reported of the disk.
 func (m *Manager) AddDisk(value *record.Disk) *Disk {
-	d := m.NewDisk(value)
+	d := m.newDisk(value)
 	m.disks[d.Id] = d
 	for index := range value.Segments {
 		m.queueGroup(m.addGroup(segmentID{d, uint32(index)}))

@@ -1,40 +1,31 @@
 package segments
 
 import (
-	"cmp"
-	"hash/maphash"
+	"maps"
 	"slices"
+	"strings"
 
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
-	"drainless/internal/platform/parallel"
-	"drainless/internal/rpc/vdisk"
 )
 
-// A new leader visits every segment of the fleet, at a cache miss or more for each. So it sorts them into
-// shared groups in parallel, by the address of their records, which record.SegmentInterner has made equal.
-// Only the work for each group is sequential. The result depends neither on the addresses nor on the processors.
-
-// loadedSegment is a segment of the disk at diskIndex of the slice that is being loaded.
-type loadedSegment struct {
-	config           *record.Segment
-	diskIndex, index uint32
+// Index has the disks and their shared groups. A follower keeps it current, so that its takeover visits no settled segment.
+type Index struct {
+	// manager has neither an Environment nor stores until NewManager.
+	manager *Manager
+	// unsettledDisks have segments without a group.
+	unsettledDisks map[*Disk]bool
 }
 
-// loadedGroup has the segments whose records have one address.
-type loadedGroup struct {
-	first        loadedSegment
-	segmentCount int
-	segments     []segmentID
-	// The rest is set only if the segments can share a group, and each member has a store.
-	group      *group
-	key        record.SegmentKey
-	stores     [vdisk.ReplicaCount]*Store
-	copysetKey copysetKey
-	load       int64
+// NewIndex returns an empty Index. writeGroup must be the Config.Writes of its Manager.
+func NewIndex(writeGroup *writes.Group) *Index {
+	return &Index{unsettledDisks: map[*Disk]bool{}, manager: &Manager{
+		config: Config{Writes: writeGroup}, disks: map[uint64]*Disk{}, sharedGroups: map[record.SegmentKey]*group{}, copysets: map[copysetKey]*copyset{},
+		unloadedStores: map[string]*Store{},
+	}}
 }
 
-// NewDisk returns a disk that LoadDisks has yet to index. It is safe for concurrent use.
-func (m *Manager) NewDisk(value *record.Disk) *Disk {
+func (m *Manager) newDisk(value *record.Disk) *Disk {
 	d := &Disk{Disk: value, writes: m.config.Writes, groups: make([]*group, len(value.Segments)), segmentStates: make([]segmentState, len(value.Segments))}
 	d.dropMergedExactState()
 	for _, config := range value.Segments {
@@ -43,151 +34,85 @@ func (m *Manager) NewDisk(value *record.Disk) *Disk {
 	return d
 }
 
-// LoadDisks indexes the disks at the start of a term. Other goroutines may read their records meanwhile, except for the segments.
-func (m *Manager) LoadDisks(disks []*Disk) {
-	m.disks = make(map[uint64]*Disk, len(disks))
-	parallel.RunAll(func() { m.addLoadedGroups(m.sortSegments(disks)) }, func() {
-		for _, d := range disks {
-			m.disks[d.Id] = d
-		}
-	})
-}
-
-// LoadDisk indexes one more record.
-func (m *Manager) LoadDisk(value *record.Disk) *Disk {
-	d := m.NewDisk(value)
+// AddDisk takes ownership of value. An earlier disk with its id still needs RemoveDisk.
+func (x *Index) AddDisk(value *record.Disk) *Disk {
+	m := x.manager
+	d := m.newDisk(value)
 	m.disks[d.Id] = d
-	for index := range d.Segments {
-		m.loadSegment(segmentID{d, uint32(index)})
+	for index, config := range d.Segments {
+		if !config.IsSettled() {
+			x.unsettledDisks[d] = true
+			continue
+		}
+		g := m.getOrAddSharedGroupOn(config, x.getOrAddStore)
+		m.addSharedSegment(g, segmentID{d, uint32(index)})
+		g.addUnorderedLoad(d, 1)
 	}
 	return d
 }
 
-func (m *Manager) loadSegment(id segmentID) {
-	config := id.disk.Segments[id.index]
-	if !config.IsSettled() {
-		m.addGroup(id)
-		return
+// RemoveDisk undoes AddDisk.
+func (x *Index) RemoveDisk(d *Disk) {
+	m := x.manager
+	if delete(x.unsettledDisks, d); m.disks[d.Id] == d {
+		delete(m.disks, d.Id)
 	}
-	g := m.getOrAddSharedGroup(config)
-	m.addSharedSegment(g, id)
+	for index, g := range d.groups {
+		if g != nil {
+			g.addUnorderedLoad(d, -1)
+			m.addSegmentCounts(g, -1)
+			m.removeSharedSegment(g, segmentID{d, uint32(index)})
+		}
+	}
+}
+
+// addUnorderedLoad is addLoad for voters that are in no storeOrder.
+func (g *group) addUnorderedLoad(d *Disk, delta int) {
+	load := int64(delta) * getLoad(d.getSegmentBytes())
 	for slot := range g.getVoters() {
-		m.addLoad(g.replicas[slot].store, id.disk, 1)
+		g.replicas[slot].store.segmentCount += delta
+		g.replicas[slot].store.load += load
 	}
 }
 
-// sortSegments returns the groups in the order of their first segments.
-func (m *Manager) sortSegments(disks []*Disk) []*loadedGroup {
-	partCount, seed := parallel.CountParts(len(disks)), maphash.MakeSeed()
-	// buckets is indexed by the part of the disks, and then by the part of the addresses.
-	buckets := make([][][]loadedSegment, partCount)
-	parallel.RunParts(partCount, func(part int) {
-		start, end := parallel.GetRange(part, partCount, len(disks))
-		segmentCount := 0
-		for _, d := range disks[start:end] {
-			segmentCount += len(d.groups)
-		}
-		for range partCount {
-			buckets[part] = append(buckets[part], make([]loadedSegment, 0, segmentCount/partCount*9/8))
-		}
-		for diskIndex := start; diskIndex < end; diskIndex++ {
-			for index, config := range disks[diskIndex].Segments {
-				bucket := &buckets[part][maphash.Comparable(seed, config)%uint64(partCount)]
-				*bucket = append(*bucket, loadedSegment{config, uint32(diskIndex), uint32(index)})
-			}
-		}
-	})
-	groupsByPart := make([][]*loadedGroup, partCount)
-	parallel.RunParts(partCount, func(part int) {
-		var lists [][]loadedSegment
-		for _, byAddress := range buckets {
-			lists = append(lists, byAddress[part])
-		}
-		groupsByPart[part] = m.buildGroups(disks, lists)
-	})
-	// With the key beside each pointer, a comparison has no cache miss.
-	type sortEntry struct {
-		key    uint64
-		loaded *loadedGroup
+func (x *Index) getOrAddStore(name string) *Store {
+	s := x.manager.unloadedStores[name]
+	if s == nil {
+		s = &Store{Store: &record.Store{Name: name}}
+		x.manager.unloadedStores[name] = s
 	}
-	entries := parallel.Map(slices.Concat(groupsByPart...), func(loaded *loadedGroup) sortEntry {
-		return sortEntry{uint64(loaded.first.diskIndex)<<32 | uint64(loaded.first.index), loaded}
-	})
-	slices.SortFunc(entries, func(a, b sortEntry) int { return cmp.Compare(a.key, b.key) })
-	return parallel.Map(entries, func(entry sortEntry) *loadedGroup { return entry.loaded })
+	return s
 }
 
-// buildGroups writes only to the listed segments.
-func (m *Manager) buildGroups(disks []*Disk, lists [][]loadedSegment) (groups []*loadedGroup) {
-	byAddress := map[*record.Segment]*loadedGroup{}
-	for _, list := range lists {
-		for _, segment := range list {
-			loaded := byAddress[segment.config]
-			if loaded == nil {
-				loaded = &loadedGroup{first: segment}
-				byAddress[segment.config], groups = loaded, append(groups, loaded)
+// LoadRemainingGroups follows NewManager, and ends the use of x.
+func (x *Index) LoadRemainingGroups() {
+	m := x.manager
+	for _, name := range slices.Sorted(maps.Keys(m.unloadedStores)) {
+		if len(m.unloadedStores[name].replicas) > 0 {
+			m.GetOrAddStore(name)
+		}
+	}
+	m.unloadedStores = nil
+	for _, d := range slices.SortedFunc(maps.Keys(x.unsettledDisks), func(a, b *Disk) int { return strings.Compare(a.Name, b.Name) }) {
+		for index, g := range d.groups {
+			if g == nil {
+				m.addGroup(segmentID{d, uint32(index)})
 			}
-			loaded.segmentCount++
 		}
 	}
-	for _, loaded := range groups {
-		loaded.segments = make([]segmentID, 0, loaded.segmentCount)
-		config := loaded.first.config
-		for slot, member := range config.Members {
-			loaded.stores[slot], _ = m.stores.Get(member.Store)
-		}
-		if config.IsSettled() && !slices.Contains(loaded.stores[:], nil) {
-			loaded.group, loaded.key = newSharedGroup(config), config.BuildKey()
-			loaded.copysetKey = newCopysetKey(loaded.stores[0], loaded.stores[1], loaded.stores[2])
-		}
-	}
-	for _, list := range lists {
-		for _, segment := range list {
-			loaded, id := byAddress[segment.config], segmentID{disks[segment.diskIndex], segment.index}
-			if g := loaded.group; g != nil {
-				id.disk.groups[id.index], id.getState().listIndex = g, uint32(len(loaded.segments))
-				g.sharing.hashSum += id.getName().computeHash()
-				loaded.load += getLoad(id.disk.getSegmentBytes())
-			}
-			loaded.segments = append(loaded.segments, id)
-		}
-	}
-	for _, loaded := range groups {
-		if g := loaded.group; g != nil {
-			g.sharing.segments, g.segmentID = loaded.segments, loaded.segments[0]
-		}
-	}
-	return groups
+	x.unsettledDisks = nil
 }
 
-func (m *Manager) addLoadedGroups(groups []*loadedGroup) {
-	var shared, others []*loadedGroup
-	m.sharedGroups = make(map[record.SegmentKey]*group, len(groups))
-	for _, loaded := range groups {
-		if loaded.group == nil || m.sharedGroups[loaded.key] != nil {
-			others = append(others, loaded)
-		} else {
-			m.sharedGroups[loaded.key], shared = loaded.group, append(shared, loaded)
+// LoadDisk indexes a record whose segments are settled, without a write.
+func (m *Manager) LoadDisk(value *record.Disk) *Disk {
+	d := m.newDisk(value)
+	m.disks[d.Id] = d
+	for index, config := range d.Segments {
+		g := m.getOrAddSharedGroup(config)
+		m.addSharedSegment(g, segmentID{d, uint32(index)})
+		for slot := range g.getVoters() {
+			m.addLoad(g.replicas[slot].store, d, 1)
 		}
 	}
-	parallel.RunAll(func() {
-		for _, loaded := range shared {
-			for slot, s := range loaded.stores {
-				loaded.group.linkStore(slot, s, replicaState{})
-				s.segmentCount += loaded.segmentCount
-				m.updateStoreOrder(s, loaded.load)
-			}
-			m.addSegmentCounts(loaded.group, loaded.segmentCount)
-		}
-	}, func() {
-		m.copysets = make(map[copysetKey]*copyset, len(shared))
-		for _, loaded := range shared {
-			m.joinCopyset(loaded.group, loaded.copysetKey)
-		}
-	})
-	for _, loaded := range others {
-		for _, id := range loaded.segments {
-			m.loadSegment(id)
-		}
-	}
+	return d
 }

@@ -103,6 +103,8 @@ type Manager struct {
 
 	disks  map[uint64]*Disk
 	stores btree.Map[string, *Store]
+	// unloadedStores are the members of an Index, by name, until addStore gives each its record.
+	unloadedStores map[string]*Store
 	// incarnations has the store of each current or former incarnation.
 	incarnations map[uint64]*Store
 	cellState
@@ -130,17 +132,14 @@ type Manager struct {
 	loggedGroup *group
 }
 
-// New returns a Manager with the stores of the records, all disconnected, and no disks.
-func New(config Config, stores []*record.Store) *Manager {
+// NewManager returns the Manager of the disks of x, with the stores of the records, all disconnected.
+func (x *Index) NewManager(config Config, stores []*record.Store) *Manager {
 	config.DeadAfter = max(config.DeadAfter, reconnectTimeout)
 	config.MinRebalanceBytes = cmp.Or(config.MinRebalanceBytes, DefaultMinRebalanceBytes)
-	m := &Manager{
-		config: config, disks: map[uint64]*Disk{},
-		incarnations: map[uint64]*Store{}, surveys: map[uint64]*Survey{}, orphanDiskIDs: map[uint64]bool{},
-		unsharedGroups: map[*group]bool{}, sharedGroups: map[record.SegmentKey]*group{}, copysets: map[copysetKey]*copyset{},
-		repetitionLimit: rate.NewLimiter(repeatedTokensPerSecond, repeatedTokenBurst),
-		healthCheckTime: config.GetTime(), waitLogTime: config.GetTime(),
-	}
+	m := x.manager
+	m.config, m.repetitionLimit = config, rate.NewLimiter(repeatedTokensPerSecond, repeatedTokenBurst)
+	m.incarnations, m.surveys, m.orphanDiskIDs, m.unsharedGroups = map[uint64]*Store{}, map[uint64]*Survey{}, map[uint64]bool{}, map[*group]bool{}
+	m.healthCheckTime, m.waitLogTime = config.GetTime(), config.GetTime()
 	m.updateCells()
 	for _, value := range stores {
 		m.addStore(value).isHelloAwaited = true

@@ -109,19 +109,19 @@ func (g *group) canShare() bool {
 		g.countVoters(func(r *replica) bool { return r.isCurrent() && g.isSteady(r.replicaState) }) == vdisk.ReplicaCount && !g.needsNewConfiguration()
 }
 
-func newSharedGroup(config *record.Segment) *group {
-	return &group{Segment: config, sharing: &sharing{}, groupHealth: unreportedHealth}
-}
-
 // getOrAddSharedGroup returns the group for a settled configuration. A new one has no segment yet, and replicas with the zero state.
 func (m *Manager) getOrAddSharedGroup(config *record.Segment) *group {
+	return m.getOrAddSharedGroupOn(config, m.GetOrAddStore)
+}
+
+func (m *Manager) getOrAddSharedGroupOn(config *record.Segment, getOrAddStore func(name string) *Store) *group {
 	key := config.BuildKey()
 	g := m.sharedGroups[key]
 	if g == nil {
-		g = newSharedGroup(config)
+		g = &group{Segment: config, sharing: &sharing{}, groupHealth: unreportedHealth}
 		m.sharedGroups[key] = g
 		for slot := range g.getVoters() {
-			m.linkReplica(g, slot, replicaState{})
+			g.linkStore(slot, getOrAddStore(config.Members[slot].Store), replicaState{})
 		}
 		m.setCopyset(g, nil, nil)
 	}
@@ -174,24 +174,29 @@ func (m *Manager) splitSegment(id segmentID) *group {
 	g := &group{Segment: shared.Segment, segmentID: id, groupHealth: shared.groupHealth, hasCheckedVoters: shared.hasCheckedVoters}
 	id.getState().liveBytes, id.getState().hasLiveBytes = id.getLiveBytes(), true
 	id.disk.groups[id.index], m.unsharedGroups[g] = g, true
-	shared.copyset.segmentCount--
-	shared.sharing.hashSum -= id.getName().computeHash()
 	for slot := range g.getVoters() {
 		m.linkReplica(g, slot, shared.replicas[slot].replicaState)
 	}
 	m.setCopyset(g, nil, nil)
 	m.queueGroup(g)
+	if shared.countSegments() > 1 {
+		testhook.MarkBranch("controller.split_group")
+	}
+	m.removeSharedSegment(shared, id)
+	return g
+}
 
+// removeSharedSegment ends the group with its last segment. It leaves the counts of m alone.
+func (m *Manager) removeSharedSegment(shared *group, id segmentID) {
+	shared.copyset.segmentCount--
+	shared.sharing.hashSum -= id.getName().computeHash()
 	segments, listIndex := shared.sharing.segments, id.getState().listIndex
 	last := segments[len(segments)-1]
 	segments[listIndex], last.getState().listIndex, segments[len(segments)-1] = last, listIndex, segmentID{}
 	if shared.sharing.segments, shared.segmentID = segments[:len(segments)-1], segments[0]; len(segments) == 1 {
 		delete(m.sharedGroups, shared.BuildKey())
 		m.endGroup(shared)
-	} else {
-		testhook.MarkBranch("controller.split_group")
 	}
-	return g
 }
 
 func (m *Manager) splitDisk(d *Disk) {

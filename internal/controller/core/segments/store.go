@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -86,7 +87,8 @@ func (s *Store) newMember(version uint32) *record.Member {
 }
 
 func (m *Manager) addStore(value *record.Store) *Store {
-	s := &Store{Store: value, cellKey: cells.HashName(value.Name), writes: m.config.Writes, savedLogPosition: value.Position.GetLogPosition()}
+	s := cmp.Or(m.unloadedStores[value.Name], &Store{})
+	s.Store, s.cellKey, s.writes, s.savedLogPosition = value, cells.HashName(value.Name), m.config.Writes, value.Position.GetLogPosition()
 	s.absenceTime = m.config.GetTime()
 	s.loadHealth()
 	m.stores.Set(s.Name, s)

@@ -45,7 +45,7 @@ type clone struct {
 
 func (m *Manager) indexClone(value *record.DiskClone) {
 	c := &clone{DiskClone: value}
-	if s := m.byID[value.SnapshotId]; s != nil && value.Failure == "" {
+	if s := m.findOnDisk(value.SourceDiskId, value.SnapshotId); s != nil && value.Failure == "" {
 		c.source = s
 	}
 	m.clones[value.DiskId] = c
@@ -87,14 +87,14 @@ func (m *Manager) isCloneSource(s *snapshot) bool {
 // estimateDataBytes returns an upper bound of the data of one disk of s: what its replicas store, less what only other snapshots have.
 func (m *Manager) estimateDataBytes(s *snapshot, saved *record.SnapshotDisk) (dataBytes uint64) {
 	var segmentBytes [vdisk.MaxSegmentCount]uint64
-	for key, report := range m.reports[saved.Id] {
-		retainedBytes := report.RetainedBytes
-		for _, other := range report.Snapshots {
-			if other.Id != s.CutId {
-				retainedBytes -= min(retainedBytes, other.ExclusiveBytes)
+	for report := range m.iterateReports(saved.Id) {
+		retainedBytes, currentBytes := report.getSizes()
+		for other := range report.iterateCuts() {
+			if other.id != s.CutId {
+				retainedBytes -= min(retainedBytes, other.exclusiveBytes)
 			}
 		}
-		segmentBytes[key.index] = max(segmentBytes[key.index], report.CurrentBytes+retainedBytes)
+		segmentBytes[report.index] = max(segmentBytes[report.index], currentBytes+retainedBytes)
 	}
 	for _, sizeBytes := range segmentBytes {
 		dataBytes += sizeBytes

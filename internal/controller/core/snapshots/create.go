@@ -65,14 +65,16 @@ func (m *Manager) CreateSnapshot(request *apiv1.CreateSnapshotRequest) (query ap
 			return 0, err
 		}
 		m.config.Writes.Create(value)
-		m.indexSnapshot(&snapshot{Snapshot: value})
+		s := &snapshot{Snapshot: value}
+		m.addSnapshot(s)
+		m.snapshotQueue.Push(s)
 		return value.Id, nil
 	})
 	if err != nil {
 		return query, err
 	}
-	s := m.byID[id]
-	if s == nil {
+	s, exists := m.byName.Get(request.Name)
+	if !exists || s.Id != id {
 		return query, status.Errorf(codes.Aborted, "snapshot %q has failed, or was created and has since been deleted", request.Name)
 	}
 	topic, deadline := apicall.Topic{SnapshotID: id}, m.getDeadline(creationTimeout)
@@ -160,6 +162,8 @@ func (m *Manager) reconcileSnapshot(s *snapshot) {
 				writes.Edit(m.config.Writes, s.Snapshot).Disks[index].SizeBytes = d.SizeBytes // It may have grown before the cut.
 			}
 		}
+		delete(m.unready, s.Name)
+		m.shareFields(s)
 		m.publishManifest(s)
 		m.endCreation(s)
 		return

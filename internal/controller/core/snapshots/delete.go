@@ -41,11 +41,9 @@ func (m *Manager) CheckDiskDeletion(diskID uint64, diskName string) error {
 // listSnapshotsOfDisk includes the unknown snapshots.
 func (m *Manager) listSnapshotsOfDisk(diskID uint64) []*snapshot {
 	var unknown []*snapshot
-	for _, report := range m.reports[diskID] {
-		for _, listed := range report.Snapshots {
-			if s := m.byCutID[listed.Id]; s != nil && s.isUnknown && !slices.Contains(unknown, s) {
-				unknown = append(unknown, s)
-			}
+	for _, cutID := range m.reports[diskID].getCutIDs() {
+		if s := m.byCutID[cutID]; s != nil && s.isUnknown && m.isCutReported(diskID, cutID) {
+			unknown = append(unknown, s)
 		}
 	}
 	slices.SortFunc(unknown, func(a, b *snapshot) int { return cmp.Compare(a.Name, b.Name) })
@@ -63,6 +61,7 @@ func (m *Manager) RemoveDisk(diskID uint64) {
 		}
 	}
 	delete(m.byDisk, diskID)
+	m.reports[diskID].unsettleCuts()
 }
 
 func (m *Manager) removeSnapshot(s *snapshot) {
@@ -71,19 +70,6 @@ func (m *Manager) removeSnapshot(s *snapshot) {
 	m.unindexSnapshot(s)
 	if !s.isUnknown {
 		m.config.Writes.Delete(s.Snapshot)
-	}
-}
-
-func (m *Manager) unindexSnapshot(s *snapshot) {
-	s.isRemoved = true
-	m.segmentCount, s.segmentCount = m.segmentCount-s.segmentCount, 0
-	m.byName.Delete(s.Name)
-	delete(m.byID, s.Id)
-	delete(m.byCutID, s.CutId)
-	for _, d := range s.Disks {
-		if m.byDisk[d.Id] = slices.DeleteFunc(m.byDisk[d.Id], func(other *snapshot) bool { return other == s }); len(m.byDisk[d.Id]) == 0 {
-			delete(m.byDisk, d.Id)
-		}
 	}
 }
 
@@ -109,8 +95,9 @@ func (m *Manager) deleteCut(s *snapshot) {
 		if d := m.config.GetDisk(saved.Id); d != nil {
 			names = listStoreNames(d)
 		}
-		for key := range m.reports[saved.Id] {
-			names = append(names, key.store)
+		m.reports[saved.Id].unsettleCuts()
+		for report := range m.iterateReports(saved.Id) {
+			names = append(names, report.session.name)
 		}
 		slices.Sort(names)
 		for _, name := range slices.Compact(names) {

@@ -51,8 +51,9 @@ func TestReportsAfterARestoreAreWrittenInSmallGroups(t *testing.T) {
 
 func TestClusterRefusesSnapshotsBeyondItsLimits(t *testing.T) {
 	for text, limits := range map[string]snapshots.Limits{
-		"has 2 snapshots, and its maximum is 2":                {SnapshotCount: 2, SegmentCount: 1000},
-		"cover 8 disk segments, this one would add 4, and the": {SnapshotCount: 1000, SegmentCount: 11},
+		"has 2 snapshots, and its maximum is 2":                {SnapshotCount: 2, DiskCount: 1000, SegmentCount: 1000},
+		"cover 8 disk segments, this one would add 4, and the": {SnapshotCount: 1000, DiskCount: 1000, SegmentCount: 11},
+		"cover 2 disks, this one would add 1, and the maximum": {SnapshotCount: 1000, DiskCount: 2, SegmentCount: 1000},
 	} {
 		c := coretest.NewCluster(t, 1, 1, 3)
 		spec := coretest.NewSpec("vm")

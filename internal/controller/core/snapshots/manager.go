@@ -12,10 +12,10 @@ package snapshots
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
@@ -78,70 +78,47 @@ type Config struct {
 // Manager is the state of one leader's term.
 type Manager struct {
 	config Config
-	// byName includes the unknown snapshots.
-	byName        btree.Map[string, *snapshot]
-	byID, byCutID map[uint64]*snapshot
-	byDisk        map[uint64][]*snapshot
-	tombstones    *writes.BoundedSet[*record.CutTombstone]
-	clones        map[uint64]*clone
-	stores        map[string]*storeSession
+	*Index
+	tombstones *writes.BoundedSet[*record.CutTombstone]
+	clones     map[uint64]*clone
+	stores     map[string]*storeSession
+	sessions   sessionList
 	// reports has, by disk id, what the connected stores have reported.
-	reports map[uint64]map[replicaKey]*nodepb.SnapshotReport
-	// segmentCount is the sum over the snapshots.
-	segmentCount  int
+	reports       map[uint64]*diskReports
 	snapshotQueue workqueue.Queue[*snapshot]
 	cloneQueue    workqueue.Queue[*clone]
 	limiter       copyLimiter
 }
 
 type snapshot struct {
-	workqueue.Entry
 	*record.Snapshot
+	workqueue.Entry
 	// isUnknown marks a cut that stores report, and that has no record. Snapshot is not saved then.
 	isUnknown, isRemoved bool
-	// segmentCount is its share of Limits.SegmentCount.
-	segmentCount int
+	usage                usage
 	// creation is nil once the snapshot is ready.
 	creation *creation
 	// failure is why the creation has ended without a snapshot.
 	failure error
 }
 
-// Load takes ownership of the records of snapshots and clones.
-func Load(config Config, records []record.Record) *Manager {
+// Load takes ownership of index, and of the records of tombstones and clones.
+func Load(config Config, index *Index, records []record.Record) *Manager {
 	config.Limits = cmp.Or(config.Limits, DefaultLimits)
 	m := &Manager{
-		config: config, byID: map[uint64]*snapshot{}, byCutID: map[uint64]*snapshot{}, byDisk: map[uint64][]*snapshot{}, clones: map[uint64]*clone{},
-		stores: map[string]*storeSession{}, reports: map[uint64]map[replicaKey]*nodepb.SnapshotReport{},
+		config: config, Index: index, clones: map[uint64]*clone{},
+		stores: map[string]*storeSession{}, reports: map[uint64]*diskReports{},
 		tombstones: writes.LoadBoundedSet(config.Writes, record.Select[*record.CutTombstone](records), config.Limits.TombstoneCount),
 		limiter:    copyLimiter{copyCounts: map[uint64]int{}},
 	}
 	m.tombstones.IsNeeded = m.mayHaveReplicas
-	for _, value := range record.Select[*record.Snapshot](records) {
-		m.indexSnapshot(&snapshot{Snapshot: value})
+	for _, name := range slices.Sorted(maps.Keys(index.unready)) {
+		m.snapshotQueue.Push(index.unready[name])
 	}
 	for _, value := range record.Select[*record.DiskClone](records) {
 		m.indexClone(value)
 	}
 	return m
-}
-
-func (m *Manager) indexSnapshot(s *snapshot) {
-	m.byName.Set(s.Name, s)
-	if m.byID[s.Id] = s; s.CutId != 0 {
-		m.byCutID[s.CutId] = s
-	}
-	if s.isUnknown {
-		return
-	}
-	s.segmentCount = m.countSegments(s.Snapshot)
-	m.segmentCount += s.segmentCount
-	for _, d := range s.Disks {
-		m.byDisk[d.Id] = append(m.byDisk[d.Id], s)
-	}
-	if !s.IsReady {
-		m.snapshotQueue.Push(s)
-	}
 }
 
 // ReconcileNext advances one snapshot or clone, and reports whether one was queued. A free copy slot goes to a waiting clone first.

@@ -32,28 +32,28 @@ func (m *Manager) publishManifest(s *snapshot) {
 	writes.Edit(m.config.Writes, s.Snapshot).AwaitsManifest = true
 	manifests := []*nodepb.SnapshotManifest{buildManifest(s)}
 	for _, saved := range s.Disks {
-		for _, name := range m.listFirstReplicas(saved.Id, s.CutId) {
+		names, _ := m.listFirstReplicas(saved.Id, s.CutId)
+		for _, name := range names {
 			m.sendExchange(m.stores[name], &nodepb.ExchangeManifests{DiskId: saved.Id, Manifests: manifests})
 		}
 	}
 }
 
-// listFirstReplicas returns the nodes that report the cut in the disk's first segment, sorted.
-func (m *Manager) listFirstReplicas(diskID, cutID uint64) (names []string) {
-	for key, report := range m.reports[diskID] {
-		if key.index == 0 && findSpace(report, cutID) != nil {
-			names = append(names, key.store)
+// listFirstReplicas returns the nodes that report the cut in the disk's first segment, and those of them that have synced its manifest. Both are sorted.
+func (m *Manager) listFirstReplicas(diskID, cutID uint64) (names, manifestHolders []string) {
+	for report := range m.iterateReports(diskID) {
+		if report.index != 0 {
+			continue
+		}
+		if space, isListed := report.findCut(cutID); isListed {
+			if names = append(names, report.session.name); space.hasManifest {
+				manifestHolders = append(manifestHolders, report.session.name)
+			}
 		}
 	}
 	slices.Sort(names)
-	return names
-}
-
-// listManifestHolders returns those of listFirstReplicas that have synced the cut's manifest.
-func (m *Manager) listManifestHolders(diskID, cutID uint64) []string {
-	return slices.DeleteFunc(m.listFirstReplicas(diskID, cutID), func(name string) bool {
-		return !findSpace(m.reports[diskID][replicaKey{store: name}], cutID).HasManifest
-	})
+	slices.Sort(manifestHolders)
+	return names, manifestHolders
 }
 
 // reconcileManifests sends the replica of report the manifests that it may lack, and asks for those of unknown cuts.
@@ -70,7 +70,8 @@ func (m *Manager) reconcileManifests(session *storeSession, report *nodepb.Snaps
 		case s.IsReady && (!listed.HasManifest || s.isRenamed()) && m.config.IsFeatureEnabled(feature.SnapshotManifests):
 			lacking = append(lacking, buildManifest(s))
 		case s.AwaitsManifest && !slices.ContainsFunc(s.Disks, func(saved *record.SnapshotDisk) bool {
-			return len(m.listManifestHolders(saved.Id, s.CutId)) < vdisk.Quorum
+			_, manifestHolders := m.listFirstReplicas(saved.Id, s.CutId)
+			return len(manifestHolders) < vdisk.Quorum
 		}):
 			writes.Edit(m.config.Writes, s.Snapshot).AwaitsManifest = false
 			m.config.Notify(apicall.Topic{SnapshotID: s.Id})
@@ -87,20 +88,24 @@ func (m *Manager) sendEarlierManifests(s *storeSession) {
 		return
 	}
 	s.takesManifests = true
-	for _, diskID := range slices.Sorted(maps.Keys(s.replicas)) {
-		if report := m.reports[diskID][replicaKey{store: s.name}]; report != nil {
-			m.reconcileManifests(s, report)
-			m.config.Writes.Flush()
+	for _, diskID := range slices.Sorted(maps.Keys(s.earlierDiskIDs)) {
+		for report := range m.iterateReports(diskID) {
+			if report.session == s && report.index == 0 {
+				m.reconcileManifests(s, report.buildMessage(diskID))
+				m.config.Writes.Flush()
+			}
 		}
 	}
+	s.earlierDiskIDs = nil
 }
 
 // requestManifest waits for a quorum that has the cut, since a single node may only have missed its deletion.
 func (m *Manager) requestManifest(diskID, cutID uint64) {
-	if len(m.listFirstReplicas(diskID, cutID)) < vdisk.Quorum {
+	names, manifestHolders := m.listFirstReplicas(diskID, cutID)
+	if len(names) < vdisk.Quorum {
 		return
 	}
-	for _, name := range m.listManifestHolders(diskID, cutID) {
+	for _, name := range manifestHolders {
 		m.sendExchange(m.stores[name], &nodepb.ExchangeManifests{DiskId: diskID, RequestedCutIds: []uint64{cutID}})
 	}
 }
@@ -125,7 +130,7 @@ func (m *Manager) adoptManifests(report *nodepb.SnapshotReport) {
 		}
 		m.unindexSnapshot(unknown)
 		m.config.Writes.Create(value)
-		m.indexSnapshot(&snapshot{Snapshot: value})
+		m.addSnapshot(&snapshot{Snapshot: value})
 		m.config.Writes.Flush()
 	}
 }
@@ -142,7 +147,9 @@ func (m *Manager) chooseAdoptedName(manifest *nodepb.SnapshotManifest) string {
 func formatNameSuffix(cutID uint64) string { return "-" + vdisk.SnapshotID(cutID).String() }
 
 // isRenamed reports whether a replica's manifest may have the name that s had before its adoption, which a later snapshot can have too.
-func (s *snapshot) isRenamed() bool { return strings.HasSuffix(s.Name, formatNameSuffix(s.CutId)) }
+func (s *snapshot) isRenamed() bool {
+	return s.Id == s.CutId && strings.HasSuffix(s.Name, formatNameSuffix(s.CutId))
+}
 
 // maxManifestDiskCount is above the disks of any VM. It bounds the record that a node's report can cause.
 const maxManifestDiskCount = 256

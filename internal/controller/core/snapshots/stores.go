@@ -27,16 +27,15 @@ type storeSession struct {
 	hasReported bool
 	// takesManifests is set at the first heartbeat with feature.SnapshotManifests.
 	takesManifests bool
-	// replicas has the segment indexes of its reports, as a bit mask by disk id.
-	replicas map[uint64]uint64
-	tasks    map[uint64]*task
+	// earlierDiskIDs are those whose first segment it has reported before that.
+	earlierDiskIDs map[uint64]bool
+	// number is its index in Manager.sessions.
+	number int
+	// unknownCutIDs has each unknown cut that it lists, and may have more.
+	unknownCutIDs map[uint64]bool
+	tasks         map[uint64]*task
 	// copyCount is the number of its tasks that are copies.
 	copyCount int
-}
-
-type replicaKey struct {
-	store string
-	index uint32
 }
 
 // listStoreNames returns the nodes of all members, sorted.
@@ -55,7 +54,11 @@ func listStoreNames(d *segments.Disk) (names []string) {
 func (m *Manager) ConnectStore(name string, session uint64) {
 	m.DisconnectStore(name)
 	if s, exists := m.config.Storage.GetStores().Get(name); exists && s.IsConnected() {
-		m.stores[name] = &storeSession{name: name, session: session, reportTime: m.getDeadline(reportDelay), replicas: map[uint64]uint64{}, tasks: map[uint64]*task{}}
+		m.stores[name] = &storeSession{
+			name: name, session: session, number: len(m.sessions), reportTime: m.getDeadline(reportDelay),
+			earlierDiskIDs: map[uint64]bool{}, unknownCutIDs: map[uint64]bool{}, tasks: map[uint64]*task{},
+		}
+		m.sessions = append(m.sessions, m.stores[name])
 		m.limiter.mayHaveSlot = true
 	}
 }
@@ -70,12 +73,9 @@ func (m *Manager) DisconnectStore(name string) {
 	for _, id := range slices.Sorted(maps.Keys(s.tasks)) {
 		m.endTask(s.tasks[id], fmt.Errorf("%s has disconnected", name))
 	}
-	for diskID, mask := range s.replicas {
-		for index := range uint32(vdisk.MaxSegmentCount) {
-			if mask>>index&1 != 0 {
-				m.applyReport(s, &nodepb.SnapshotReport{DiskId: diskID, Index: index})
-			}
-		}
+	m.sessions[s.number] = nil
+	for cutID := range s.unknownCutIDs {
+		m.dropUnreportedCut(cutID)
 	}
 }
 
@@ -106,21 +106,20 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 }
 
 func (m *Manager) applyReport(s *storeSession, report *nodepb.SnapshotReport) {
-	diskID, key := report.DiskId, replicaKey{s.name, report.Index}
-	previous := m.reports[diskID][key]
-	if len(report.Snapshots) == 0 {
-		if delete(m.reports[diskID], key); len(m.reports[diskID]) == 0 {
-			delete(m.reports, diskID)
-		}
-		if s.replicas[diskID] &^= 1 << report.Index; s.replicas[diskID] == 0 {
-			delete(s.replicas, diskID)
-		}
-	} else {
-		if m.reports[diskID] == nil {
-			m.reports[diskID] = map[replicaKey]*nodepb.SnapshotReport{}
-		}
-		m.reports[diskID][key] = report
-		s.replicas[diskID] |= 1 << report.Index
+	diskID := report.DiskId
+	reports := m.reports[diskID]
+	if reports == nil {
+		reports = &diskReports{}
+		m.reports[diskID] = reports
+	}
+	if !s.takesManifests && report.Index == 0 {
+		s.earlierDiskIDs[diskID] = true
+	}
+	reports.setReport(m.sessions, s, report)
+	// A new leader gets a report of every replica, and this spares it a lookup of each cut.
+	if reports.areCutsSettled && len(report.Snapshots) == len(reports.cutIDs) &&
+		(report.Index != 0 || !slices.ContainsFunc(report.Snapshots, func(listed *nodepb.SnapshotSpace) bool { return !listed.HasManifest })) {
+		return
 	}
 	m.adoptManifests(report)
 	var deletedIDs []uint64
@@ -135,10 +134,25 @@ func (m *Manager) applyReport(s *storeSession, report *nodepb.SnapshotReport) {
 	}
 	m.sendDeletion(s, diskID, deletedIDs...)
 	m.reconcileManifests(s, report)
-	for _, listed := range previous.GetSnapshots() {
-		if known := m.byCutID[listed.Id]; known != nil && known.isUnknown && !m.isReported(known) {
-			m.unindexSnapshot(known)
-		}
+	for _, cutID := range reports.cutIDs {
+		m.dropUnreportedCut(cutID)
+	}
+	if reports.dropUnlistedCuts(m.sessions); len(reports.cutIDs) == 0 {
+		delete(m.reports, diskID)
+	}
+	reports.areCutsSettled = !slices.ContainsFunc(reports.cutIDs, func(cutID uint64) bool { return !m.isCutSettled(diskID, cutID) })
+}
+
+// isCutSettled reports whether no report of the cut has an effect, unless it lacks the manifest. Only deleteCut and RemoveDisk end that.
+func (m *Manager) isCutSettled(diskID, cutID uint64) bool {
+	s := m.byCutID[cutID]
+	return s != nil && s.IsReady && !s.IsRestored && !s.AwaitsManifest && !s.isRenamed() && m.tombstones.Get(cutID) == nil && slices.Contains(m.byDisk[diskID], s)
+}
+
+// dropUnreportedCut forgets an unknown cut that no store lists any more.
+func (m *Manager) dropUnreportedCut(cutID uint64) {
+	if s := m.byCutID[cutID]; s != nil && s.isUnknown && !m.isReported(s) {
+		m.unindexSnapshot(s)
 	}
 }
 
@@ -150,9 +164,16 @@ func (m *Manager) addUnknownCut(cutID, diskID uint64) {
 			return
 		}
 		s = &snapshot{Snapshot: &record.Snapshot{Id: cutID, CutId: cutID, Name: name}, isUnknown: true}
-		m.indexSnapshot(s)
+		m.addSnapshot(s)
 	}
-	if s.isUnknown && !slices.ContainsFunc(s.Disks, func(saved *record.SnapshotDisk) bool { return saved.Id == diskID }) {
+	if !s.isUnknown {
+		return
+	}
+	// Others may have listed it while it had a record or a tombstone.
+	for report := range m.iterateReports(diskID) {
+		report.session.unknownCutIDs[cutID] = true
+	}
+	if !slices.ContainsFunc(s.Disks, func(saved *record.SnapshotDisk) bool { return saved.Id == diskID }) {
 		s.Snapshot = &record.Snapshot{Id: cutID, CutId: cutID, Name: name, Disks: append(s.Disks, m.describeUnknownDisk(diskID))}
 	}
 }
@@ -164,24 +185,12 @@ func (m *Manager) describeUnknownDisk(diskID uint64) *record.SnapshotDisk {
 	return &record.SnapshotDisk{Id: diskID, Name: vdisk.ID(diskID).String()}
 }
 
-func findSpace(report *nodepb.SnapshotReport, cutID uint64) *nodepb.SnapshotSpace {
-	if index := slices.IndexFunc(report.Snapshots, func(listed *nodepb.SnapshotSpace) bool { return listed.Id == cutID }); index >= 0 {
-		return report.Snapshots[index]
-	}
-	return nil
-}
-
 func (m *Manager) isReported(s *snapshot) bool {
 	return slices.ContainsFunc(s.Disks, func(saved *record.SnapshotDisk) bool { return m.isCutReported(saved.Id, s.CutId) })
 }
 
 func (m *Manager) isCutReported(diskID, cutID uint64) bool {
-	for _, report := range m.reports[diskID] {
-		if findSpace(report, cutID) != nil {
-			return true
-		}
-	}
-	return false
+	return m.reports[diskID].isCutListed(m.sessions, cutID)
 }
 
 // sendDeletion accepts a nil session.

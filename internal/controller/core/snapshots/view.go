@@ -47,6 +47,10 @@ func (m *Manager) mayDiskPartBeDeleted(s *snapshot, saved *record.SnapshotDisk) 
 	if !s.IsRestored {
 		return false
 	}
+	// This spares most of the reports after a restore the sum.
+	if d := m.config.GetDisk(saved.Id); d != nil && m.reports[saved.Id].countReplicas(m.sessions) < vdisk.Quorum*len(d.Segments) {
+		return true
+	}
 	_, replicaCount := m.sumReports(saved.Id, s.CutId)
 	return replicaCount < vdisk.Quorum
 }
@@ -90,10 +94,10 @@ func (m *Manager) sumReports(diskID, cutID uint64) (heldBytes uint64, replicaCou
 	}
 	var segmentBytes [vdisk.MaxSegmentCount]uint64
 	var counts [vdisk.MaxSegmentCount]uint32
-	for key, report := range m.reports[diskID] {
-		if space := findSpace(report, cutID); space != nil {
-			counts[key.index]++
-			segmentBytes[key.index] = max(segmentBytes[key.index], space.ExclusiveBytes)
+	for report := range m.iterateReports(diskID) {
+		if space, isListed := report.findCut(cutID); isListed {
+			counts[report.index]++
+			segmentBytes[report.index] = max(segmentBytes[report.index], space.exclusiveBytes)
 		}
 	}
 	for _, sizeBytes := range segmentBytes {
@@ -105,7 +109,7 @@ func (m *Manager) sumReports(diskID, cutID uint64) (heldBytes uint64, replicaCou
 // explainDamage returns why the disk's part of a snapshot cannot be read, or "".
 func (m *Manager) explainDamage(saved *record.SnapshotDisk) string {
 	switch d := m.config.GetDisk(saved.Id); {
-	case d == nil && len(m.reports[saved.Id]) > 0 && !m.config.IsDiskDeleted(saved.Id):
+	case d == nil && m.reports[saved.Id].countReplicas(m.sessions) > 0 && !m.config.IsDiskDeleted(saved.Id):
 		return fmt.Sprintf("disk %q has no record; run `disk adopt %s NAME`", saved.Name, vdisk.ID(saved.Id))
 	case d == nil || d.IsDeleted():
 		return fmt.Sprintf("disk %q was deleted", saved.Name)

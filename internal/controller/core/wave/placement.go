@@ -12,6 +12,7 @@ import (
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/placement"
+	"drainless/internal/platform/parallel"
 )
 
 const (
@@ -63,6 +64,23 @@ func (s *Scheduler) BindVM(v *VM, h *Host) {
 	s.updateRequirement(v)
 	s.watchHostsForVM(v)
 	s.fleet.Bind(&v.placement, &h.load)
+}
+
+// Binding is a running VM and its owner.
+type Binding struct {
+	VM   *VM
+	Host *Host
+}
+
+// BindLoadedVMs is BindVM, in parallel, for VMs that are bound to no host. No host may have connected yet.
+func (s *Scheduler) BindLoadedVMs(bindings []Binding) {
+	for _, index := range s.fleet.SetUnreportedBoots(parallel.Map(bindings, func(b Binding) *placement.VM { return b.VM.getPlacement() })) {
+		s.watchHostsForVM(bindings[index].VM)
+	}
+	parallel.RunByKey(bindings, func(b Binding, emit func(*Host, *VM)) { emit(b.Host, b.VM) }, func(h *Host, v *VM) {
+		h.vms = append(h.vms, v)
+		s.fleet.Bind(&v.placement, &h.load) // An unavailable host is in no index of the fleet.
+	})
 }
 
 // UnbindVM undoes BindVM.

@@ -61,6 +61,7 @@ var unsavedFunctions = map[string]string{
 	"core.ReleaseBarrier":       isReportedAgain,
 	"machine.EditMaintenance":   "it returns the edited record",
 	"core.reconcileUnknownVM":   "a placeholder has no record",
+	"snapshots.shareFields":     "the values stay equal",
 }
 
 var loadCoreOnce = sync.OnceValues(func() ([]*packages.Package, error) {

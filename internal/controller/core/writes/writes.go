@@ -48,6 +48,9 @@ type command struct {
 // NewGroup returns an empty group, which is reused after each Flush.
 func NewGroup(sink Sink) *Group { return &Group{sink: sink} }
 
+// SetSink completes a group that was created without one.
+func (g *Group) SetSink(sink Sink) { g.sink = sink }
+
 // Edit returns value, which the caller may change until the next Flush writes it.
 func Edit[R record.Record](group *Group, value R) R {
 	group.Create(value)
