@@ -19,9 +19,10 @@ const (
 	largeFrameSlotCount = 4
 )
 
-// peerBudget bounds what other hosts can make this one allocate without a grant. A grant
+// peerBudget bounds what other hosts can make this one compute, and allocate without a grant. A grant
 // creates at most one copy, so the capacity of the host bounds the other connections.
 type peerBudget struct {
+	loadSlots       *loadSlots
 	largeFrameSlots *semaphore.Weighted
 
 	mutex         sync.Mutex
@@ -47,7 +48,7 @@ type unprovenConnection struct {
 }
 
 func newPeerBudget() *peerBudget {
-	return &peerBudget{largeFrameSlots: semaphore.NewWeighted(largeFrameSlotCount), peers: map[string]*peerUsage{}}
+	return &peerBudget{loadSlots: &loadSlots{slotCount: getLoadSlotCount()}, largeFrameSlots: semaphore.NewWeighted(largeFrameSlotCount), peers: map[string]*peerUsage{}}
 }
 
 // admitConnection makes room by closing the oldest connection of the peer that has the most.
@@ -95,19 +96,21 @@ func (u *unprovenConnection) release() {
 
 // readFrame reads and handles the stream's next frame, within the budget.
 func (s *stream) readFrame(reader *frame.Reader) error {
-	if u := s.unproven; u != nil {
-		payloadBytes, err := reader.PeekLength()
-		if err != nil {
-			return err
-		}
-		if payloadBytes > smallFrameBytes {
-			for _, slots := range []*semaphore.Weighted{u.peer.largeFrameSlot, u.budget.largeFrameSlots} {
-				if err := slots.Acquire(u.ctx, 1); err != nil {
-					return err
-				}
-				defer slots.Release(1)
+	payloadBytes, err := reader.PeekLength()
+	if err != nil {
+		return err
+	}
+	if u := s.unproven; u != nil && payloadBytes > smallFrameBytes {
+		for _, slots := range []*semaphore.Weighted{u.peer.largeFrameSlot, u.budget.largeFrameSlots} {
+			if err := slots.Acquire(u.ctx, 1); err != nil {
+				return err
 			}
+			defer slots.Release(1)
 		}
+	}
+	if s.unsyncedBytes += payloadBytes; payloadBytes >= minPacedBytes && s.unsyncedBytes > maxUnslottedStreamBytes {
+		s.input.beginLoad()
+		defer s.input.endLoad()
 	}
 	kind, payload, err := reader.Next()
 	if err == nil && kind == frameJoin && len(payload) <= smallFrameBytes {

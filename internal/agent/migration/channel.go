@@ -43,10 +43,11 @@ func GetChannelCount(memoryBytes uint64) int {
 // getCopyCPUCount leaves half of the CPUs to the guests and their disks.
 func getCopyCPUCount() int { return max(bulkSlotCount, runtime.NumCPU()/2) }
 
-// getMaxWriterCount also leaves the disks a quarter of the agent's Go processors, which a CPU quota or GOMAXPROCS can make few.
-func getMaxWriterCount() int {
-	return max(bulkSlotCount, min(getCopyCPUCount(), processors.GetMaxCount()*3/4))
-}
+// getLoadSlotCount also leaves the disks a quarter of the agent's Go processors, which a CPU quota or GOMAXPROCS can make few.
+func getLoadSlotCount() int { return max(1, min(runtime.NumCPU()/2, processors.GetMaxCount()*3/4)) }
+
+// getMaxWriterCount has a higher minimum, because a writer keeps its turn while it waits for its peer.
+func getMaxWriterCount() int { return max(bulkSlotCount, getLoadSlotCount()) }
 
 // joinRequest is the payload of frameJoin, in little-endian order.
 type joinRequest struct{ VMID, AttemptID uint64 }
@@ -172,6 +173,7 @@ func (s *stream) serveChannel(join []byte, reader *frame.Reader) error {
 		return err
 	}
 	s.unproven.release()
+	s.input.joinPrecopy(owner)
 	recordProgress := owner.attachChannel(s)
 	var loadErr error
 	yielding, payload := rate.Sometimes{Interval: channelYieldInterval}, &payloadReader{LimitedReader: io.LimitedReader{R: reader}}
@@ -187,7 +189,9 @@ func (s *stream) serveChannel(join []byte, reader *frame.Reader) error {
 			err = s.writeFrame(frameSynced, true)
 		case kind == frameChunk && payloadBytes <= maxFrameBytes:
 			s.endpoint.config.Pauses.WaitForPausesUntil(owner.yieldCtx.Done())
-			if loadErr = incoming.ReadChunk(payload, payloadBytes); payload.connectionErr != nil {
+			s.input.beginLoad()
+			loadErr = incoming.ReadChunk(payload, payloadBytes)
+			if s.input.endLoad(); payload.connectionErr != nil {
 				return payload.connectionErr
 			} else if loadErr != nil {
 				owner.updateVM(func(machine *handoff.Machine) { machine.FailIncoming(owner.key.attemptID, loadErr) })

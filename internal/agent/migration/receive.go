@@ -22,7 +22,7 @@ func (s *stream) readFrames(timeout time.Duration) error {
 		s.close()
 		s.endpoint.streams.CompareAndDelete(s.key, s)
 	}()
-	reader := frame.NewReader(s.conn, maxFrameBytes)
+	reader := frame.NewReader(&s.input, maxFrameBytes)
 	err := s.conn.SetReadDeadline(time.Now().Add(timeout))
 	if err == nil {
 		err = reader.ReadPreamble(protocolName, s.version)
@@ -68,6 +68,7 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 	case frameChunk:
 		s.loadChunk(payload)
 	case frameSync:
+		s.unsyncedBytes = 0
 		return s.acknowledgeChunks()
 	case frameCompletions:
 		return s.acceptCompletions(payload)
@@ -81,7 +82,8 @@ func (s *stream) loadChunk(chunk []byte) {
 	if s.incoming == nil {
 		return
 	}
-	if err := s.incoming.LoadChunk(chunk); err != nil {
+	err := s.incoming.LoadChunk(chunk)
+	if s.input.endLoad(); err != nil {
 		s.failIncoming(err)
 	} else if s.endPause == nil {
 		processors.Yield()
@@ -139,6 +141,7 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 		var created Incoming
 		if answer, created = DeliverMessage(machine, peerName, message); created != nil {
 			s.incoming = created
+			s.input.joinPrecopy(s)
 			target := &channelTarget{incoming: created}
 			target.freeCount.Store(int64(GetChannelCount(message.Assignment.Spec.MemoryBytes)))
 			s.channelTarget.Store(target)

@@ -67,13 +67,17 @@ const (
 type stream struct {
 	endpoint *Endpoint
 	conn     transport.Conn
+	openTime time.Time
+	// input is conn for reading frames, and unsyncedBytes have arrived since the last frameSync. Only the reader uses them.
+	input         slotReader
+	unsyncedBytes int
 	// openCtx ends when the stream is closed.
 	openCtx context.Context
 	cancel  context.CancelFunc
 	// quorumWaitCtx ends with openCtx, or when the source's pause has begun.
 	quorumWaitCtx  context.Context
 	endQuorumWaits context.CancelFunc
-	// yieldCtx ends with openCtx, or when the attempt's pause is announced. Until then its channels wait for other pauses.
+	// yieldCtx ends with openCtx, or when the attempt's pause is announced. Until then its channels wait for other pauses, and its loads for a slot.
 	yieldCtx    context.Context
 	endYielding context.CancelFunc
 	// channelTarget is nil unless the stream's Prepare has created a copy.
@@ -112,7 +116,7 @@ type stream struct {
 }
 
 func (e *Endpoint) newStream(conn transport.Conn) *stream {
-	s := &stream{endpoint: e, conn: conn, writer: frame.NewWriter(conn), synced: make(chan []byte, 1), launched: make(chan struct{}, 1)}
+	s := &stream{endpoint: e, conn: conn, openTime: time.Now(), input: slotReader{conn: conn}, writer: frame.NewWriter(conn), synced: make(chan []byte, 1), launched: make(chan struct{}, 1)}
 	s.openCtx, s.cancel = context.WithCancel(context.Background())
 	s.quorumWaitCtx, s.endQuorumWaits = context.WithCancel(s.openCtx)
 	s.yieldCtx, s.endYielding = context.WithCancel(s.openCtx)

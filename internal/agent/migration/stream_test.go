@@ -16,6 +16,8 @@ import (
 
 type pipeConn struct{ net.Conn }
 
+func (pipeConn) TryRead([]byte) (int, error) { return 0, nil }
+
 func (pipeConn) WriteParts([][]byte) error { return errors.ErrUnsupported }
 
 func (pipeConn) PeerCertificate() pki.CertificateID { return pki.CertificateID{} }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync"
 
@@ -62,6 +63,21 @@ func (c *secureConn) NegotiatedProtocol() string { return c.tls.ConnectionState(
 func (c *secureConn) Read(destination []byte) (int, error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
+	return c.readRecords(destination)
+}
+
+func (c *secureConn) TryRead(destination []byte) (int, error) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	c.socket.mustNotWait = true
+	count, err := c.readRecords(destination)
+	if c.socket.mustNotWait = false; errors.Is(err, errBufferEmpty) {
+		err = nil
+	}
+	return count, err
+}
+
+func (c *secureConn) readRecords(destination []byte) (int, error) {
 	total, err := c.tls.Read(destination)
 	if err != nil {
 		return total, err

@@ -33,10 +33,10 @@ type batchingSocket struct {
 	raw syscall.RawConn
 
 	// The read fields are guarded by secureConn.readMutex.
-	isBufferOnly bool
-	received     *buffer.Buffer
-	unread       []byte
-	readErr      error
+	isBufferOnly, mustNotWait bool
+	received                  *buffer.Buffer
+	unread                    []byte
+	readErr                   error
 	// onReadWait, unless nil, runs before Read waits for the peer.
 	onReadWait func()
 	// tryReadFunc is the method value of tryRead, allocated once.
@@ -74,6 +74,9 @@ func (s *batchingSocket) Read(destination []byte) (int, error) {
 		if s.readErr != nil {
 			return 0, s.readErr
 		}
+		if len(s.unread) == 0 {
+			return 0, errBufferEmpty
+		}
 	}
 	count := copy(destination, s.unread)
 	if s.unread = s.unread[count:]; len(s.unread) == 0 {
@@ -97,7 +100,7 @@ func (s *batchingSocket) tryRead(descriptor uintptr) bool {
 		if s.onReadWait != nil {
 			s.onReadWait()
 		}
-		return false
+		return s.mustNotWait
 	case err == nil:
 		s.readErr = io.EOF
 	default:

@@ -25,6 +25,8 @@ const handshakeTimeout = 20 * time.Second
 // repeated after a timeout.
 type Conn interface {
 	net.Conn
+	// TryRead is Read, except that it returns 0 and no error instead of waiting for the peer.
+	TryRead(destination []byte) (int, error)
 	// WriteParts is Write for the concatenation of parts, which saves a copy of the large ones.
 	WriteParts(parts [][]byte) error
 	// Peer returns the verified identity of the other side.

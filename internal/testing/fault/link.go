@@ -101,6 +101,16 @@ func (c *faultyConn) Read(destination []byte) (int, error) {
 	return c.readHeld(destination)
 }
 
+// TryRead leaves the bytes of a peer with a fault to Read.
+func (c *faultyConn) TryRead(destination []byte) (int, error) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	if c.isHolding.Load() || c.getFault() != (LinkFault{}) {
+		return 0, nil
+	}
+	return c.Conn.TryRead(destination)
+}
+
 // isLocalError reports whether err comes from this side, not from the network.
 func isLocalError(err error) bool {
 	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, net.ErrClosed)

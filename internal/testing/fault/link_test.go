@@ -26,6 +26,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 type pipeConn struct{ net.Conn }
 
+func (pipeConn) TryRead([]byte) (int, error) { return 0, nil }
+
 func (pipeConn) WriteParts([][]byte) error { return errors.ErrUnsupported }
 
 func (pipeConn) PeerCertificate() pki.CertificateID { return pki.CertificateID{} }
