@@ -8,6 +8,8 @@
 /* The replicas, and the number of users that have written. */
 byte highest_grant, fence, write_count;
 bool is_snapshot_fence;
+/* The image that the grant of a snapshot's fence names, or zero. */
+byte fence_image_id;
 /* An image's id is the grant of the copy that has saved it. This is indexed by it. */
 byte image_write_count[LAST_GRANT + 1];
 /* The last image that a host has stored. It can be reported at any time, any number of times, or never. */
@@ -31,7 +33,7 @@ inline copy_record(destination, source) {
 #ifdef ANY_SNAPSHOT_FENCE
 #define IS_UNWRITTEN (fence <= record.copy_grant || is_snapshot_fence)
 #else
-#define IS_UNWRITTEN (fence <= record.copy_grant || is_snapshot_fence && fence <= record.saved_grant + 1)
+#define IS_UNWRITTEN (fence <= record.copy_grant || is_snapshot_fence && (fence_image_id == record.image_id || fence <= record.saved_grant + 1))
 #endif
 
 inline check_image() { is_current = record.image_id != 0 && IS_UNWRITTEN }
@@ -43,7 +45,8 @@ inline issue_grant() { record.last_grant++ }
 inline raise_fence(is_snapshot) {
   highest_grant = record.last_grant;
   fence = record.last_grant;
-  is_snapshot_fence = is_snapshot
+  is_snapshot_fence = is_snapshot;
+  fence_image_id = 0
 }
 
 #ifdef UNCHECKED_BOOT
@@ -92,6 +95,7 @@ active proctype world() {
        fi;
        is_current = false }
   :: d_step { HAS_NUMBER -> check_image(); issue_grant(); raise_fence(true);
+       fence_image_id = (KEEPS_IMAGE -> record.image_id : 0);
        record.saved_grant = (KEEPS_IMAGE -> record.last_grant : record.copy_grant);
        is_current = false }
 #ifdef TRUST_FAILED_ATTEMPT

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"drainless/internal/virtio/guestmem"
 )
 
 // Disks are the devices of an instance whose VMM the agent does not control.
@@ -18,6 +20,8 @@ type Disks interface {
 	RecordPause()
 	BeginResume()
 	FinishResume()
+	// DeferHolds keeps a disk whose device is stopped from raising its fence, until a call with false.
+	DeferHolds(isDeferred bool)
 	// RequireMemorySlots precedes the start of a VMM whose memory can have more than 8 regions.
 	RequireMemorySlots()
 	SetConnectionGuard(guard ConnectionGuard)
@@ -35,6 +39,8 @@ type ConnectionGuard interface {
 	AdmitConnection(diskIndex int, socket *net.UnixConn) bool
 	// WaitForStart precedes the replies to a start of a device.
 	WaitForStart(ctx context.Context) error
+	// PrepareStart follows WaitForStart, and precedes the first request. memory is valid until it returns.
+	PrepareStart(memory *guestmem.Memory)
 	// WaitForResume withholds the reply to a start of a restored device with unused rings that its saved state
 	// lacks. It calls Disks.FinishResume if the guest's driver has caused that start, and not the resume itself.
 	WaitForResume(ctx context.Context) error

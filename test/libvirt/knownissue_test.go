@@ -5,7 +5,6 @@ package libvirt
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -41,25 +40,6 @@ func TestASaveOfAPausedDomainWithoutItsAgentAndHolder(t *testing.T) {
 	}
 	d.restartAgent()
 	knownissue.ExpectFailure(t, "save-in-paused-reconnect", violation)
-}
-
-func TestASaveWithThePersistentXML(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it needs a cluster of its own")
-	}
-	t.Parallel()
-	d := startCluster(t, 1).createIdleDomain("database")
-	d.host.runVirsh("start", d.name)
-	d.waitForImageID("")
-	const xmlPath = "/var/guest/persistent.xml"
-	writeFile(t, filepath.Join(d.host.directory, xmlPath), d.host.runVirsh("dumpxml", d.name, "--inactive", "--migratable"))
-	d.host.runVirsh("save", d.name, latestImagePath, "--xml", xmlPath)
-	d.waitForState(stateStopped)
-	output, err := d.host.tryVirsh("restore", latestImagePath)
-	if err != nil {
-		require.Contains(t, output, "has no drainless id")
-	}
-	knownissue.ExpectFailure(t, "save-with-xml-drops-image-id", err)
 }
 
 func TestTheMonitorResumesAReleasedSourceWithoutAStartedDisk(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	apiv1 "drainless/api/v1"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/fault"
 )
@@ -305,9 +304,6 @@ func (d *domain) waitForReconnect(previous []string) (inodes []string) {
 // startSavedDomain accepts a VM that counts as lost, since an agent that was down has not learned why QEMU has ended.
 func (d *domain) startSavedDomain() {
 	d.thawStores()
-	d.WaitUntil("the VM has ended", func() bool {
-		state := d.GetVM(d.name).State
-		return state == stateStopped || state == apiv1.VmState_VM_STATE_LOST
-	})
+	d.waitForEnd()
 	d.host.runVirsh("start", d.name)
 }

@@ -38,10 +38,10 @@ func (d *deployment) requireLibvirtUnits() {
 		// Only the agent gives this answer.
 		d.waitForOutput(formatRootScript(1, "exec 2>&1; set +e\n"+registerDomainScript+"\ntrue"), "does not have the right to run the VM")
 	}
-	require.Contains(d.t, runAsRoot(`/etc/libvirt/hooks/qemu.d/drainless database restore begin - 2>&1 <<'XML' || true
+	require.Contains(d.t, runAsRoot(`/etc/libvirt/hooks/qemu.d/drainless database prepare begin - 2>&1 <<'XML' || true
 <domain><uuid>00000000-0000-0000-0000-000000000000</uuid><devices>
 <lease><lockspace>drainless</lockspace><key>1</key><target path='/run/drainless-libvirt'/></lease></devices></domain>
-XML`), "the saved image has no drainless id", "the hook reaches the agent")
+XML`), "under which a guest executes stale code", "the hook reaches the agent")
 
 	runAsRoot("cat drainless.yaml > /etc/drainless/drainless.yaml; systemctl disable --now drainless-lease; dpkg --purge drainless-libvirt; systemctl daemon-reload; systemctl restart drainless-host")
 	d.waitForPath("host", 1, "/readyz", "^200")

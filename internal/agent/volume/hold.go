@@ -27,13 +27,16 @@ func (s *Set) HoldStoppedDisks() {
 	})
 }
 
+// DeferHolds implements vmm.Disks.
+func (s *Set) DeferHolds(isDeferred bool) { s.areHoldsDeferred.Store(isDeferred) }
+
 // holdIfStopped starts the session of a held disk only at the second check without one. A pause
 // stops the device just before it forbids starts, and a new epoch would discard the outcomes that it forwards.
 func (v *volume) holdIfStopped() {
 	v.set.mutex.Lock()
 	defer v.set.mutex.Unlock()
 	isDue := v.lacksSession || !v.isHeld
-	if v.lacksSession = v.set.isStartPermitted && v.deviceSession == nil && v.holdSession == nil; !v.lacksSession || !isDue {
+	if v.lacksSession = v.set.isStartPermitted && !v.set.areHoldsDeferred.Load() && v.deviceSession == nil && v.holdSession == nil; !v.lacksSession || !isDue {
 		return
 	}
 	testhook.MarkBranch("volume.hold_stopped_disk")

@@ -66,6 +66,8 @@ type Set struct {
 	readCredit blk.ReadCredit
 	// flash is the device of the volume in flashSlot, or nil.
 	flash *Flash
+	// areHoldsDeferred is the argument of the latest DeferHolds.
+	areHoldsDeferred atomic.Bool
 	// These are used by callbacks only.
 	isHoldScheduled bool
 	// isFlashUnstored delays OnHeld, at which the controller discards its copy of imported UEFI variables.

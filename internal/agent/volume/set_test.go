@@ -220,6 +220,17 @@ func TestStoppedDiskHasASessionOnlyWhileStartsArePermitted(t *testing.T) {
 	require.Len(t, f.getStorage().GetSessions(), 3)
 }
 
+func TestDeferredHoldRaisesNoFence(t *testing.T) {
+	f := newFixture(t, Config{CanStayStopped: true})
+	f.set.DeferHolds(true)
+	f.set.HoldStoppedDisks()
+	f.runFor(time.Minute)
+	require.Empty(t, f.getStorage().GetSessions())
+	f.set.DeferHolds(false)
+	f.runFor(stoppedCheckInterval)
+	require.Len(t, f.getStorage().GetSessions(), 1)
+}
+
 func TestReplayThatLacksSpaceIsRepeatedAfterARecovery(t *testing.T) {
 	f := newFixture(t, Config{})
 	f.publishRead()

@@ -62,6 +62,7 @@ func (s *Set) SetConnectionGuard(guard vmm.ConnectionGuard) {
 		v.device.SetFrontEndGuard(blk.FrontEndGuard{
 			AdmitConnection: func(socket *net.UnixConn) bool { return guard.AdmitConnection(index, socket) },
 			WaitForStart:    guard.WaitForStart,
+			PrepareStart:    guard.PrepareStart,
 			WaitForResume:   guard.WaitForResume,
 		})
 	}

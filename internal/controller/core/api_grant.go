@@ -32,7 +32,11 @@ func (c *Core) IssueDiskGrant(request *apiv1.GrantDiskRequest, operatorName stri
 	if err != nil {
 		return nil, err
 	}
-	response := d.ledger.IssueOperatorGrant(permit, operatorName, c.newID())
+	var imageID uint64
+	if d.vm != nil {
+		imageID = d.vm.image.keptID
+	}
+	response := d.ledger.IssueOperatorGrant(permit, operatorName, c.newID(), imageID)
 	response.Disk = d.buildView()
 	return response, nil
 }

@@ -43,7 +43,12 @@ func (d domainVM) answerRequest(h *host, request *nodepb.DomainRequest) {
 	} else {
 		facts.Explanation = reason + "; " + remedy
 	}
-	facts.CheckImage = sync.OnceValue(d.checkImage)
+	var currentImageID uint64
+	facts.CheckImage = sync.OnceValue(func() domains.ImageVerdict {
+		verdict := d.checkImage()
+		currentImageID = verdict.CurrentID
+		return verdict
+	})
 	action, reason := domains.Decide(request, facts)
 	if answer.IsInactive = !v.IsActive && v.Start == nil && v.attempt == nil; request.SavedImageId != 0 && request.SavedImageId == v.SavedImageId {
 		answer.SavedDiskStates = v.SavedDiskStates
@@ -55,6 +60,8 @@ func (d domainVM) answerRequest(h *host, request *nodepb.DomainRequest) {
 	}
 	if answer.IsAccepted && v.Start.GetRequestedHost() == h.Name {
 		answer.CurrentImageId = v.Start.CurrentImageId
+	} else if action == domains.Refuse {
+		answer.CurrentImageId = currentImageID
 	}
 }
 

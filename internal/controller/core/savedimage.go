@@ -30,6 +30,8 @@ type savedImageState struct {
 	deferredImage *nodepb.SavedImage
 	// fenceSurvey is nil after each report of a copy.
 	fenceSurvey *fenceSurvey
+	// keptID is the id of the current image while KeepSavedImage issues grants, which carry it. Otherwise it is zero.
+	keptID uint64
 }
 
 // fenceSurvey asks for the fences of all disks of a VM that has no copy.
@@ -195,8 +197,9 @@ func (e snapshotsEnvironment) KeepSavedImage(diskID uint64, issueGrants func() e
 	if verdict.IsUndecided {
 		return fmt.Errorf("VM %q may have a saved image: %s", v.Spec.Name, verdict.Reason)
 	}
+	v.image.keptID = verdict.CurrentID
 	err := issueGrants() // checkImage has reconciled the disks, so only these grants raise the number.
-	if v.SavedImageId == 0 {
+	if v.image.keptID = 0; v.SavedImageId == 0 {
 		return err
 	}
 	// Without the verdict, an earlier snapshot counts no longer: another generation may have used a number below it.

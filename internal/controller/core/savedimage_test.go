@@ -306,6 +306,16 @@ func TestSavedImageOutlastsEverythingButAWrite(t *testing.T) {
 			f.RestoreEtcd(backup)
 			return image
 		},
+		"a restore of a backup from before a failed restore and two snapshots": func(f *domainFixture) memoryImage {
+			image := f.bootAndSave()
+			backup := f.TakeSnapshot()
+			f.failStart(f.hosts[0], image, errors.New("the store does not answer"), time.Second, func() {})
+			for range 2 {
+				require.True(f.T, f.takeSnapshot(&apiv1.CreateSnapshotRequest{VmName: "vm"}))
+			}
+			f.RestoreEtcd(backup)
+			return image
+		},
 		"a reboot before its report": func(f *domainFixture) memoryImage {
 			require.NoError(f.T, f.startDomain(f.hosts[0], memoryImage{}))
 			f.Term = nil
@@ -387,22 +397,12 @@ func TestSavedImagesUnderRandomFaults(t *testing.T) {
 	}
 }
 
-// recordBackup is a backup of the controllers, and the number of snapshots that had fenced a disk before it.
-type recordBackup struct {
-	records       map[string][]byte
-	snapshotCount int
-}
-
 type imageGenerator struct {
 	*domainFixture
-	random        *rand.Rand
-	backups       []recordBackup
-	snapshotCount int
-	// snapshotWriteCount is writeCount at the last snapshot.
-	snapshotWriteCount int
-	// hiddenWriteCount is writeCount at the last fence that nobody can prove unused: that of a
-	// start with a power loss, or of a snapshot that restored records lack. It may outdate the image.
-	hiddenWriteCount int
+	random  *rand.Rand
+	backups []map[string][]byte
+	// interruptedImageID is that of the last image whose restore has lost power after its fences. Only that image may be refused without a write.
+	interruptedImageID uint64
 }
 
 func (g *imageGenerator) chooseHost() *domainHost { return g.hosts[g.random.IntN(len(g.hosts))] }
@@ -419,7 +419,8 @@ func (g *imageGenerator) restoreImage(image memoryImage) {
 	h := g.chooseHost()
 	g.T.Log("restore image", image.GetId(), "on", h.Name)
 	err := g.startDomain(h, image)
-	if err != nil && (image.SavedImage == nil || image.writeCount == g.writeCount && g.hiddenWriteCount != g.writeCount) {
+	if err != nil && (image.SavedImage == nil || image.writeCount == g.writeCount && image.Id != g.interruptedImageID) {
+		require.NotContains(g.T, err.Error(), "since this image was saved")
 		g.waitUntilSettled()
 		require.NoError(g.T, g.startDomain(h, image), "the first try failed with: %v", err)
 	}
@@ -460,9 +461,7 @@ func (g *imageGenerator) stepInactiveDomain() {
 		g.importDisk(g.random.IntN(2))
 	case choice < 8:
 		g.T.Log("snapshot")
-		if g.takeSnapshot([]*apiv1.CreateSnapshotRequest{{VmName: "vm"}, {DiskName: "vm-0"}, {DiskName: "vm-1"}}[g.random.IntN(3)]) {
-			g.snapshotCount, g.snapshotWriteCount = g.snapshotCount+1, g.writeCount
-		}
+		g.takeSnapshot([]*apiv1.CreateSnapshotRequest{{VmName: "vm"}, {DiskName: "vm-0"}, {DiskName: "vm-1"}}[g.random.IntN(3)])
 	default:
 		g.waitForLeader()
 		h, variant := g.chooseHost(), g.random.IntN(4)
@@ -470,10 +469,11 @@ func (g *imageGenerator) stepInactiveDomain() {
 		launchErr := []error{nil, nil, errors.New("the store does not answer")}[g.random.IntN(3)]
 		timeout := time.Duration(g.random.Int64N(int64(250 * time.Millisecond)))
 		g.T.Log("fail the start of image", image.GetId(), "on", h.Name, "variant", variant, launchErr, timeout)
-		h.LosesStoreAtResume = g.random.IntN(2) == 0
+		// A boot raises no fence before its guest runs or libvirt gives it up. A restore that stays paused does.
+		h.LosesStoreAtResume = g.random.IntN(2) == 0 || image.SavedImage == nil && variant == 2
 		losePower := func() {
 			if h.inheritedImage != nil && !h.LosesStoreAtResume {
-				g.hiddenWriteCount = g.writeCount
+				g.interruptedImageID = h.inheritedImage.Id
 			}
 			g.rebootHost(h)
 		}
@@ -496,13 +496,10 @@ func (g *imageGenerator) injectFault() {
 		h.Start()
 	case choice < 6:
 		g.T.Log("take backup", len(g.backups))
-		g.backups = append(g.backups, recordBackup{g.TakeSnapshot(), g.snapshotCount})
+		g.backups = append(g.backups, g.TakeSnapshot())
 	case choice < 8 && len(g.backups) > 0:
 		index := g.random.IntN(len(g.backups))
 		g.T.Log("restore backup", index)
-		g.RestoreEtcd(g.backups[index].records)
-		if g.backups[index].snapshotCount < g.snapshotCount {
-			g.hiddenWriteCount = g.snapshotWriteCount
-		}
+		g.RestoreEtcd(g.backups[index])
 	}
 }

@@ -3179,6 +3179,7 @@ type DomainAnswer struct {
 	// The SavedImage.disk_states of the request's saved_image_id.
 	SavedDiskStates [][]byte `protobuf:"bytes,6,rep,name=saved_disk_states,json=savedDiskStates,proto3" json:"saved_disk_states,omitempty"`
 	// For an accepted cold start: the saved image that stays current until the guest runs, or zero.
+	// For a refused restore: the one that is current, or zero.
 	CurrentImageId uint64 `protobuf:"fixed64,7,opt,name=current_image_id,json=currentImageId,proto3" json:"current_image_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -3,6 +3,8 @@ package blk
 import (
 	"context"
 	"net"
+
+	"drainless/internal/virtio/guestmem"
 )
 
 // FrontEndGuard has the decisions of a VMM's driver that the back end obeys. Each function may block.
@@ -11,6 +13,8 @@ type FrontEndGuard struct {
 	AdmitConnection func(socket *net.UnixConn) bool
 	// WaitForStart precedes the replies to a start of the device.
 	WaitForStart func(ctx context.Context) error
+	// PrepareStart precedes the first request of each start, and may be nil.
+	PrepareStart func(memory *guestmem.Memory)
 	// WaitForResume is that of StartConfig.
 	WaitForResume func(ctx context.Context) error
 }
@@ -30,6 +34,13 @@ func (d *Device) WaitForStart(ctx context.Context) error {
 		return guard.WaitForStart(ctx)
 	}
 	return nil
+}
+
+// PrepareStart calls that of the guard.
+func (d *Device) PrepareStart(memory *guestmem.Memory) {
+	if guard := d.guard.Load(); guard != nil && guard.PrepareStart != nil {
+		guard.PrepareStart(memory)
+	}
 }
 
 // WaitForResume calls that of the guard.

@@ -292,6 +292,7 @@ func (c *connection) startDevice() error {
 	if err != nil {
 		return err
 	}
+	c.device.PrepareStart(c.memory)
 	err = c.device.Start(blk.StartConfig{
 		Memory: memory, Features: c.features, Queues: queues, Interrupt: c.calls.interruptQueue, Schedule: scheduleTask,
 		HasExactBases: c.hasExactBases,

@@ -1,14 +1,15 @@
 package libvirt
 
 import (
+	"cmp"
 	"encoding/json"
-	"errors"
 	"os"
 	"time"
 
 	"drainless/internal/platform/atomicfile"
 	"drainless/internal/vmm/libvirt/domainxml"
 	"drainless/internal/vmm/libvirt/hostapi"
+	"drainless/internal/vmm/libvirt/imageid"
 )
 
 // announcement is from the hook "migrate" or "restore", which precedes "prepare". If libvirt fails between the
@@ -27,9 +28,7 @@ func (d *Driver) getAnnouncementPath(vmID uint64) string {
 func (d *Driver) announceStart(domain *domainxml.Domain, isIncoming bool) error {
 	next := announcement{IsIncoming: isIncoming, Time: time.Now()}
 	if !isIncoming {
-		if next.ImageID = domain.GetImageID(); next.ImageID == 0 {
-			return errors.New("the saved image has no drainless id, so its disks may have changed since; remove the image and boot the domain")
-		}
+		next.ImageID = cmp.Or(domain.GetImageID(), imageid.Missing)
 	}
 	contents, err := json.Marshal(next)
 	if err != nil {

@@ -185,6 +185,7 @@ func (d *Driver) Adopt(_ context.Context, config vmm.Config) (vmm.Instance, erro
 			i.servedDisks[index] = config.HasKeptDisks
 		}
 		i.pid, i.isHandedOver = pid, saved.IsHandedOver
+		i.updateHolds()
 	})
 	if !saved.IsLaunching {
 		i.startHolder()

@@ -52,7 +52,7 @@ func (d *Driver) handleRequest(ctx context.Context, request hostapi.Request) err
 	case hostapi.Prepare:
 		return d.prepareDomain(ctx, domain)
 	case hostapi.Started:
-		return d.finishStart(ctx, domain)
+		return d.finishStart(ctx, domain, request.Stamps)
 	case hostapi.Release:
 		d.releaseDomain(ctx, domain, request.Reason)
 		return nil
@@ -130,13 +130,16 @@ func (i *instance) requestLease() (gate.Decision, error) {
 	case gate.Deny:
 		return decision, errNoRight
 	}
-	if !previous.Gate.HasGranted {
-		i.saved.ImageID = 0 // The guest now leaves the state of any image from which it was restored.
+	if i.saved.IsStampCurrent = false; !previous.Gate.HasGranted {
+		i.saved.ImageID = i.createFirstImageID()
 		if err := i.saveState(); err != nil {
 			i.saved = previous
 			return gate.Deny, err
 		}
+	} else if previous.IsStampCurrent {
+		_ = i.saveState() // It matters only if the agent ends before the next start of a disk.
 	}
+	i.updateHolds()
 	i.config.Disks.BeginResume()
 	if !i.saved.IsIncoming || i.saved.HasStarted {
 		i.requestMaintenance()
@@ -146,15 +149,20 @@ func (i *instance) requestLease() (gate.Decision, error) {
 
 // checkProcess needs the mutex. It keeps a guest that boots from taking the role of one that arrives, and the reverse.
 func (i *instance) checkProcess() error {
-	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", i.pid))
+	commandLine, err := i.readCommandLine()
 	if loadsMemory := bytes.Contains(commandLine, []byte("\x00-incoming\x00")); err == nil && loadsMemory != (i.saved.IsIncoming || i.saved.RestoredImageID != 0) {
 		return errors.New("drainless: QEMU was started for another operation than the hook announced, such as the revert to a snapshot; a start, migration or restore can be repeated")
 	}
 	return err
 }
 
+// readCommandLine needs the mutex.
+func (i *instance) readCommandLine() ([]byte, error) {
+	return os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", i.pid))
+}
+
 // finishStart holds an incoming migration until its source is ready.
-func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err error) {
+func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain, stamps []uint64) (err error) {
 	var i *instance
 	var onTaps func()
 	var wasLaunching bool
@@ -168,10 +176,15 @@ func (d *Driver) finishStart(ctx context.Context, domain *domainxml.Domain) (err
 			if err = i.checkProcess(); err != nil {
 				return // The guest never runs, so the VM's image stays current.
 			}
+			if err = i.checkStamps(stamps); err != nil {
+				i.refusal = err
+				return
+			}
 			wasLaunching, i.saved.IsLaunching = i.saved.IsLaunching, false
 			if i.saved.Taps = domain.ListTaps(); !i.saved.Gate.HasGranted {
 				i.saved.ImageID = i.saved.RestoredImageID // The monitor could boot this paused guest without a lease.
 			}
+			i.updateHolds()
 			onTaps, err = i.onTaps, i.saveState()
 		}
 	})

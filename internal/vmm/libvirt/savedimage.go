@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
@@ -13,11 +12,12 @@ import (
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm/libvirt/domainxml"
+	"drainless/internal/vmm/libvirt/imageid"
 	"drainless/internal/vmm/process"
 )
 
-// Two checks keep an outdated image of the guest's memory from running. The controller compares the disks' fences, and
-// the id in the image's XML, which an operator can replace. The disks then compare the rings in its memory.
+// Three checks keep an outdated image of the guest's memory from running. The controller compares the disks' fences, and
+// names the current id. The stamp in the loaded memory must confirm that id. The disks then compare their rings.
 
 var errOutdatedImage = errors.New("the restored image has the id of the latest one, but older memory")
 
@@ -45,12 +45,24 @@ func (i *instance) admitColdStart() error {
 		return errors.New("libvirt is not starting the domain; run 'virsh start' again")
 	}
 	i.saved.ImageID = cmp.Or(i.start.request.SavedImageId, i.start.answer.CurrentImageId)
+	i.updateHolds()
 	return i.saveState()
 }
 
-// replaceImageID outdates every image of the guest's memory so far, such as that of a snapshot.
+// updateHolds needs the mutex. If the host loses power after a fence, nothing proves that the VM's image is still current.
+func (i *instance) updateHolds() {
+	i.config.Disks.DeferHolds(i.saved.ImageID != 0 && i.saved.IsLaunching && !i.saved.Gate.HasGranted)
+}
+
+// replaceImageID outdates every image of the guest's memory so far, such as that of a snapshot. If a
+// start of a disk has done so, it only copies the id to the domain's metadata.
 func (i *instance) replaceImageID(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
-	imageID := max(1, rand.Uint64())
+	var previousID, imageID uint64
+	i.driver.read(func() {
+		if previousID, imageID = i.saved.ImageID, i.saved.ImageID; !i.saved.IsStampCurrent {
+			imageID = imageid.Advance(previousID)
+		}
+	})
 	err := client.DomainSetMetadata(domain, int32(golibvirt.DomainMetadataElement), golibvirt.OptString{domainxml.FormatImageID(imageID)},
 		golibvirt.OptString{"drainless"}, golibvirt.OptString{domainxml.MetadataNamespace}, golibvirt.DomainAffectLive)
 	if err == nil {
@@ -58,7 +70,7 @@ func (i *instance) replaceImageID(client *golibvirt.Libvirt, domain golibvirt.Do
 			if i.isUsable() && i.saved.Gate.HasGranted {
 				i.config.Disks.FinishResume() // The call has waited for libvirt's job.
 			}
-			if !i.isImageOutdated {
+			if !i.isImageOutdated && i.saved.ImageID == previousID && imageID != previousID { // Any other change has requested another call.
 				i.saved.ImageID = imageID
 				err = i.saveState()
 			}

@@ -12,6 +12,7 @@ import (
 
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm/libvirt/domainxml"
+	"drainless/internal/vmm/libvirt/imageid"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 type pendingStart struct {
 	request *nodepb.DomainRequest
 	answer  *nodepb.DomainAnswer
+	// hasOverriddenID is set if the request has the id of the VM's current image, and the XML another.
+	hasOverriddenID bool
 }
 
 // HandleAnswer takes the controller's answer to Config.SendRequest.
@@ -80,7 +83,7 @@ func (d *Driver) prepareDomain(ctx context.Context, domain *domainxml.Domain) er
 
 // waitForInstance sends no request for an incoming instance that a drain has created.
 func (d *Driver) waitForInstance(ctx context.Context, start *pendingStart) (found *instance, err error) {
-	request, startTime := start.request, time.Now()
+	request, xmlID, startTime := start.request, start.request.SavedImageId, time.Now()
 	for {
 		var answer *nodepb.DomainAnswer
 		var hasInstance bool
@@ -104,6 +107,10 @@ func (d *Driver) waitForInstance(ctx context.Context, start *pendingStart) (foun
 			// No source exists, so this start follows `virsh migrate --offline`.
 			request = &nodepb.DomainRequest{RequestId: max(1, rand.Uint64()), VmId: request.VmId}
 			d.update(func() { start.request, start.answer = request, nil })
+		case answer.GetIsRefused() && !answer.IsAccepted && request.SavedImageId != 0 && imageid.CanOverride(answer.CurrentImageId, xmlID):
+			// The image may have been saved with other XML. Its memory decides before the guest runs.
+			request = &nodepb.DomainRequest{RequestId: max(1, rand.Uint64()), VmId: request.VmId, SavedImageId: answer.CurrentImageId, StoredImage: request.StoredImage}
+			d.update(func() { start.request, start.answer, start.hasOverriddenID = request, nil, true })
 		case answer.GetIsRefused() && (answer.IsAccepted || time.Since(startTime) >= refusalDelay):
 			return nil, errors.New(answer.Reason)
 		case ctx.Err() != nil && answer == nil:
@@ -129,7 +136,7 @@ func (i *instance) claimForDomain(domain *domainxml.Domain, start *pendingStart)
 	}
 	i.driver.update(func() {
 		i.saved.UUID, i.saved.Name, i.saved.ImageID, i.saved.SocketsByLink = id, domain.Name, cmp.Or(imageID, i.saved.ImageID), map[string]string{}
-		if i.saved.RestoredImageID = imageID; i.isUsable() && domain.CanExceedMemoryTable() {
+		if i.saved.RestoredImageID, i.saved.HasOverriddenID = imageID, start.hasOverriddenID; i.isUsable() && domain.CanExceedMemoryTable() {
 			i.config.Disks.RequireMemorySlots()
 		}
 		for index, disk := range i.config.Spec.Disks {

@@ -34,13 +34,17 @@ type savedState struct {
 	NeedsAutostart bool
 	// HasStarted is set once libvirt has finished the incoming migration.
 	HasStarted bool
-	// ImageID is in the domain's metadata, and is zero unless an image that libvirt saves now would have it.
+	// ImageID is that of an image that libvirt saves now, or zero. The domain's metadata follows it.
 	// Before the first lease it is that of the VM's current image, also in a boot.
 	ImageID uint64
 	// RestoredImageID is zero unless the guest's memory has come from an image.
 	RestoredImageID uint64
-	Taps            []domainxml.Tap
-	SocketsByLink   map[string]string
+	// HasOverriddenID is set if the XML of that image had another id.
+	HasOverriddenID bool
+	// IsStampCurrent is set if a start of a disk has replaced ImageID since the latest lease.
+	IsStampCurrent bool
+	Taps           []domainxml.Tap
+	SocketsByLink  map[string]string
 }
 
 func getPIDPath(directory string) string { return filepath.Join(directory, "libvirt.pid") }

@@ -6,6 +6,6 @@
 
 **Fix.** Any agent keeps them if the restore is unchecked and it serves QEMU's connection, since the disk then starts before the vCPUs.
 
-**Still open** after a restart of the agent, as part of `relabeled-image-without-checksum`. The guest then runs for a second before its disks reconnect, and changes its rings, so a comparison would kill the latest image too. A fix would have to let the paused QEMU reconnect to the agent before the lease, which the inert connections exist to prevent. It was not built.
+After a restart of the agent the rings cannot be compared, since the guest runs for a second before its disks reconnect. [The stamp](relabeled-image-without-checksum.md) covers that.
 
-**Tests.** `TestAReplacedAgentChecksTheRingsAtTheResumeOfARestore`, and the expected failure `TestARestartedAgentChecksTheRingsAtTheResumeOfARestore`.
+**Test.** `TestAReplacedAgentChecksTheRingsAtTheResumeOfARestore`.

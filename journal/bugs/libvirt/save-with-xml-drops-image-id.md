@@ -1,9 +1,11 @@
-# A save with the persistent XML cannot be restored (open)
+# A save with the persistent XML could not be restored
 
-**Found by** a model tester of the libvirt fixes, from an earlier tester's lead; 0.4.0 has it too. `virsh save --xml` succeeded, and the restore was refused for lack of an id. The disks are intact.
+**Found by** a model tester of the libvirt fixes, from an earlier tester's lead; 0.4.0 has it too. `virsh save --xml` succeeded, and the restore was refused for lack of an id. XML with an earlier id, as from `dumpxml` before a suspend, did the same.
 
-**Cause.** The id is in the live XML's metadata. libvirt calls no hook at a save, and its check of the replacement ignores metadata.
+**Cause.** The id was only in the live XML's metadata. libvirt calls no hook at a save, and its check of the replacement ignores metadata.
 
-**Considered, not built.** Accepting an image without an id would leave only the rings' check, which has known gaps, and would trade a refusal for old memory on newer disks. Printing the id invites the same.
+**Fix.** A [stamp in the guest's memory](../../decisions/saved-image-stamp.md) identifies the image. Merely accepting an image without an id would have run old memory on newer disks.
 
-**Test.** `TestASaveWithThePersistentXML`, an expected failure.
+**Cost.** That of the stamp. It needs a leader of this release, and a guest that has resumed, migrated or reconnected its disks under it.
+
+**Test.** `TestASaveWithOtherXML`.

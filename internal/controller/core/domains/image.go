@@ -32,7 +32,7 @@ func getCheckedGrantNumber(vm *record.Vm) uint32 {
 func IsImageOutdated(vm *record.Vm, surveys []*segments.Survey) bool {
 	var snapshotNumbers []uint32
 	for _, survey := range surveys {
-		if number := survey.Fence.GrantNumber(); number <= GetCopyGrantNumber(vm) {
+		if number := survey.Fence.GrantNumber(); number <= GetCopyGrantNumber(vm) || isImageConfirmed(vm, survey) {
 			continue
 		} else if !isSnapshotFence(survey) {
 			return true
@@ -40,7 +40,7 @@ func IsImageOutdated(vm *record.Vm, surveys []*segments.Survey) bool {
 			snapshotNumbers = append(snapshotNumbers, number)
 		}
 	}
-	// The fence of a snapshot that the record lacks can hide that of any grant between the two.
+	// The fence of a snapshot that the record lacks, and that names no image, can hide that of any grant between the two.
 	slices.Sort(snapshotNumbers)
 	for index, number := range snapshotNumbers {
 		if number != getCheckedGrantNumber(vm)+uint32(index)+1 {
@@ -48,6 +48,15 @@ func IsImageOutdated(vm *record.Vm, surveys []*segments.Survey) bool {
 		}
 	}
 	return false
+}
+
+// isImageConfirmed reports whether the fence is that of a snapshot before which a leader has found the image current.
+// That needs no record. A replica that lacks the fence may know a user whose grant is from another generation of the records.
+func isImageConfirmed(vm *record.Vm, survey *segments.Survey) bool {
+	return isSnapshotFence(survey) && !slices.ContainsFunc(survey.Grants, func(grant vdisk.Grant) bool {
+		mayBeHidden := grant.Number > GetCopyGrantNumber(vm) && grant.Number <= survey.Fence.GrantNumber() && !grant.IsStopMark()
+		return mayBeHidden && (!grant.IsForWorker() || grant.BootID != vm.SavedImageId)
+	})
 }
 
 func isSnapshotFence(survey *segments.Survey) bool {

@@ -20,7 +20,8 @@ import (
 const operatorGrantTimeout = 10 * time.Second
 
 // IssueOperatorGrant returns the grant of an import or export, without the view of the disk.
-func (l *Ledger) IssueOperatorGrant(permit Permit, operatorName string, attemptID uint64) *apiv1.GrantDiskResponse {
+// Its BootID is imageID: for a snapshot, the saved image that is current before its fence, and otherwise zero.
+func (l *Ledger) IssueOperatorGrant(permit Permit, operatorName string, attemptID, imageID uint64) *apiv1.GrantDiskResponse {
 	d, number := l.disk, l.reserveNumber(0)
 	l.editRecord().OperatorGrantNumber = number
 	l.renewalTime = l.config.Clock.Now()
@@ -32,7 +33,7 @@ func (l *Ledger) IssueOperatorGrant(permit Permit, operatorName string, attemptI
 		}
 	}
 	return &apiv1.GrantDiskResponse{
-		Grant: l.signGrant(permit, vdisk.Grant{Number: number, Host: vdisk.GetOperatorHolder(operatorName), Attempt: attemptID}), GrantNumber: number,
+		Grant: l.signGrant(permit, vdisk.Grant{Number: number, Host: vdisk.GetOperatorHolder(operatorName), BootID: imageID, Attempt: attemptID}), GrantNumber: number,
 		Segments: l.config.Storage.SignConfigurations(d, 0), MergedStoreState: d.StoreState, ExactStoreState: d.BuildExactState(number),
 	}
 }

@@ -16,6 +16,8 @@ import (
 
 	"drainless/internal/vmm/libvirt/daemon"
 	"drainless/internal/vmm/libvirt/domainxml"
+	"drainless/internal/vmm/libvirt/imageid"
+	"drainless/internal/vmm/process"
 )
 
 // hookTimeout exceeds each of the agent's own timeouts, so it ends only the wait for an agent that is frozen or down.
@@ -50,12 +52,15 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 		return err
 	}
 	_ = createImageDirectory(socketPath) // The agent logs each image that it cannot store.
+	request := Request{Operation: operation, XML: domainXML, Reason: reason}
 	switch operation {
 	case Prepare:
 		defer os.Remove(GetAnnouncementPath(filepath.Dir(socketPath), domain.VMID)) // A boot has none.
 		err = os.WriteFile(markerPath, nil, 0o600)
 	case Started:
 		err = daemon.CheckArrival(daemon.StateDirectory, identity.Name)
+		// A restore has loaded the memory by now. The agent refuses an image that needs the stamps.
+		request.Stamps, _ = imageid.ReadStamps(process.ReadLivePID(filepath.Join(daemon.StateDirectory, identity.Name+".pid")))
 	}
 	if err != nil {
 		return err
@@ -66,7 +71,7 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 	if operation == Prepare || operation == Restore {
 		call = CallWithRetries // At boot, libvirt may start its domains before the agent listens.
 	}
-	return call(ctx, socketPath, Request{Operation: operation, XML: domainXML, Reason: reason})
+	return call(ctx, socketPath, request)
 }
 
 // ImageDirectory is where the agent stores what completes libvirt's saved images.

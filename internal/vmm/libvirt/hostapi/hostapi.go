@@ -56,6 +56,8 @@ type Request struct {
 	UUID      string `json:",omitempty"`
 	PID       int    `json:",omitempty"`
 	VMID      uint64 `json:",omitempty"`
+	// Stamps is the result of imageid.ReadStamps at Started, and is empty after its failure.
+	Stamps []uint64 `json:",omitempty"`
 }
 
 type reply struct{ Error string }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/vmm/libvirt/domainxml"
@@ -51,7 +52,7 @@ func callServer(t *testing.T, conn net.Conn, procedure uint32, arguments ...any)
 
 func TestAgentDecidesALease(t *testing.T) {
 	conn := connectToServer(t, func(_ context.Context, request hostapi.Request) error {
-		if request != (hostapi.Request{Operation: hostapi.Acquire, PID: 7, VMID: 1}) {
+		if !assert.ObjectsAreEqual(hostapi.Request{Operation: hostapi.Acquire, PID: 7, VMID: 1}, request) {
 			return errors.New("denied")
 		}
 		return nil

@@ -1,0 +1,114 @@
+//go:build libvirt
+
+package libvirt
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "drainless/api/v1"
+)
+
+// storeXML returns the path of a file with the output of virsh.
+func (d *domain) storeXML(name string, arguments ...string) string {
+	path := "/var/guest/" + name + ".xml"
+	writeFile(d.T, filepath.Join(d.host.directory, path), d.host.runVirsh(arguments...))
+	return path
+}
+
+func (d *domain) waitForEnd() {
+	d.WaitUntil("the VM has ended", func() bool {
+		state := d.GetVM(d.name).State
+		return state == stateStopped || state == apiv1.VmState_VM_STATE_LOST
+	})
+}
+
+func (d *domain) unbindDisks() {
+	d.runInGuest("for disk in vdb vdc; do basename $(readlink /sys/block/$disk/device) | tee -a /tmp/unbound >/sys/bus/virtio/drivers/virtio_blk/unbind; done")
+}
+
+func (d *domain) bindDisks() {
+	d.runInGuest("for device in $(cat /tmp/unbound); do echo $device >/sys/bus/virtio/drivers/virtio_blk/bind; done; rm /tmp/unbound; while [ ! -e /dev/vdc ]; do sleep 0.1; done")
+}
+
+func TestASaveWithOtherXML(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it boots a guest")
+	}
+	t.Parallel()
+	d := startCluster(t, 1).createDomain("database")
+	persistentPath := d.storeXML("persistent", "dumpxml", d.name, "--inactive", "--migratable")
+	d.boot()
+	bootID := d.getBootID()
+	d.waitForImageID("")
+	stalePath := d.storeXML("stale", "dumpxml", d.name, "--migratable")
+	saveWithXML := func(imagePath, xmlPath string) {
+		d.host.runVirsh("save", d.name, imagePath, "--xml", xmlPath)
+		d.waitForState(stateStopped)
+	}
+	for _, xmlPath := range []string{persistentPath, stalePath} {
+		t.Log(xmlPath)
+		saveWithXML(olderImagePath, xmlPath)
+		d.host.runVirsh("restore", olderImagePath)
+		d.writeMarker(xmlPath)
+		saveWithXML(latestImagePath, xmlPath)
+		d.host.requireVirshError("have been used since this image was saved", "restore", olderImagePath)
+		d.waitForState(stateStopped)
+		d.host.runVirsh("restore", latestImagePath)
+		d.requireMarker(xmlPath)
+	}
+
+	t.Log("a guest without a started disk")
+	d.unbindDisks()
+	for range 2 {
+		saveWithXML(latestImagePath, persistentPath)
+		d.host.runVirsh("restore", latestImagePath)
+	}
+	require.Equal(t, bootID, d.getBootID())
+}
+
+// The older guest has no started disk, so no ring is compared.
+func TestARelabeledImageIsRefusedWhateverItsRings(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it boots a guest")
+	}
+	t.Parallel()
+	d := startCluster(t, 1).createDomain("database")
+	d.boot()
+	bootID := d.getBootID()
+	d.unbindDisks()
+	d.saveToFile(olderImagePath)
+	d.host.runVirsh("restore", olderImagePath)
+	d.bindDisks()
+	d.writeMarker("latest")
+	for _, saveLatest := range []func(){
+		func() { d.saveToFile(latestImagePath) },
+		func() {
+			d.suspendWithoutAgent()
+			d.host.runVirsh("save", d.name, latestImagePath, "--running")
+			d.restartAgent()
+		},
+		func() {
+			d.unbindDisks()
+			imageID := d.waitForImageID("")
+			d.saveToFile(latestImagePath)
+			d.host.runVirsh("restore", latestImagePath)
+			d.waitForImageID(imageID)
+			d.saveToFile(latestImagePath)
+		},
+	} {
+		saveLatest()
+		d.waitForEnd()
+		xmlPath := d.storeXML("latest", "save-image-dumpxml", latestImagePath)
+		for _, flag := range []string{"--running", "--paused"} {
+			d.host.requireVirshError("older memory", "restore", olderImagePath, "--xml", xmlPath, flag)
+			d.waitForEnd()
+		}
+		d.host.runVirsh("restore", latestImagePath)
+		require.Equal(t, bootID, d.getBootID())
+	}
+	d.bindDisks()
+	d.requireMarker("latest")
+}
