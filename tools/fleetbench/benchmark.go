@@ -26,7 +26,7 @@ import (
 
 const (
 	defaultStepNames = "plan,failover,instant,uneven,reconnect,node,rack,crash,sustain"
-	allStepNames     = defaultStepNames + ",backup,upgrade,dead-stores,power-cut"
+	allStepNames     = defaultStepNames + ",backup,upgrade,dead-stores,power-cut,snapshots"
 	linkLatency      = 200 * time.Microsecond
 	storageLatency   = 2 * time.Millisecond
 	basePort         = 17400
@@ -90,7 +90,7 @@ func (b *benchmark) run(ctx context.Context) error {
 		step := map[string]func(context.Context) error{
 			"plan": b.measurePlan, "failover": b.runFaultyWave, "instant": b.runInstantWave, "uneven": b.runUnevenWave, "reconnect": b.reconnectAllHosts,
 			"node": b.rebuildNode, "rack": b.runRackWave, "crash": b.runCrashingWaves, "sustain": b.runFleetWave,
-			"backup": b.takeBackup, "upgrade": b.restartAllNodes, "dead-stores": b.killThirdOfStores, "power-cut": b.cutPower,
+			"backup": b.takeBackup, "upgrade": b.restartAllNodes, "dead-stores": b.killThirdOfStores, "power-cut": b.cutPower, "snapshots": b.rotateSnapshots,
 		}[name]
 		if step == nil {
 			return fmt.Errorf("-steps has %q, expected some of %s", name, allStepNames)
@@ -349,14 +349,18 @@ func (b *benchmark) printResources(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	memoryLimitBytes, etcdLimitBytes := int64(maxControllerBytes), int64(maxEtcdBytes)
+	if b.snapshotsPerVM > 0 {
+		memoryLimitBytes, etcdLimitBytes = 2*memoryLimitBytes, 2*etcdLimitBytes
+	}
 	peakBytes := max(int64(b.peakMemoryBytes.Load()), leaderBytes)
-	b.printTarget(peakBytes <= maxControllerBytes, "memory of the leader, largest follower, peak", "%d, %d, %d MiB", leaderBytes>>20, followerBytes>>20, peakBytes>>20)
+	b.printTarget(peakBytes <= memoryLimitBytes, "memory of the leader, largest follower, peak", "%d, %d, %d MiB", leaderBytes>>20, followerBytes>>20, peakBytes>>20)
 	var nodeCounts []uint32
 	for _, controller := range status.Controllers {
 		nodeCounts = append(nodeCounts, controller.NodeCount)
 	}
 	printFigure("streams of each controller", "%v", nodeCounts)
-	b.printTarget(etcdBytes <= maxEtcdBytes, "etcd database", "%d MiB", etcdBytes>>20)
+	b.printTarget(etcdBytes <= etcdLimitBytes, "etcd database", "%d MiB", etcdBytes>>20)
 	printFigure("load average of the machine", "%s", strings.Fields(string(load))[0])
 	return nil
 }

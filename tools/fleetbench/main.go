@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/diskplan"
 )
 
@@ -20,6 +21,7 @@ type settings struct {
 	hostCount, controllerCount, realHostCount   int
 	binary, directory, stepNames                string
 	diskMebibytes                               uint64
+	snapshotsPerVM                              int
 	isCoreOnly                                  bool
 	timeScale                                   float64
 	medianTransfer, sustainTime, storeDeadAfter time.Duration
@@ -46,6 +48,7 @@ func run() error {
 	flag.IntVar(&s.controllerCount, "controllers", 5, "real controllers; each needs a descriptor per connected host")
 	flag.IntVar(&s.realHostCount, "real-hosts", 6, "real hosts, with two real guests each")
 	flag.Uint64Var(&s.diskMebibytes, "disk-mib", 0, "size of each simulated VM's only disk (default: two disks of 100 GiB to 4 TiB)")
+	flag.IntVar(&s.snapshotsPerVM, "snapshots-per-vm", 0, "snapshots of each simulated VM")
 	flag.StringVar(&s.binary, "binary", "bin/drainless", "the drainless executable")
 	flag.StringVar(&s.directory, "directory", "", "directory for etcd's data and the logs, which is kept (default: a temporary one)")
 	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
@@ -62,6 +65,8 @@ func run() error {
 		return fmt.Errorf("-hosts is %d, expected an even number of at least 80", s.hostCount)
 	case s.diskMebibytes > 64<<20:
 		return fmt.Errorf("-disk-mib is %d, expected at most %d", s.diskMebibytes, 64<<20)
+	case s.snapshotsPerVM < 0 || s.snapshotsPerVM > vdisk.MaxSnapshotCount:
+		return fmt.Errorf("-snapshots-per-vm is %d, expected 0 to %d", s.snapshotsPerVM, vdisk.MaxSnapshotCount)
 	case s.sustainTime < time.Minute:
 		return fmt.Errorf("-sustain-time is %s, expected at least 1m", s.sustainTime)
 	case s.controllerCount < 3:

@@ -67,6 +67,8 @@ type cellSeeder struct {
 	planner *diskplan.Planner
 	vms     []*record.Vm
 	disks   []*segments.Disk
+	// cutIDs is keyed by disk id.
+	cutIDs map[uint64][]uint64
 	// storePairs has each two store nodes that share a segment, ordered by name.
 	storePairs map[[2]string]bool
 	records    []record.Change
@@ -77,7 +79,7 @@ func seedNodes(world *simhost.World, config settings) (*seeder, error) {
 	s := &seeder{settings: config, layout: cells.NewLayout(config.hostCount+config.realHostCount, 0)}
 	for range s.layout.GetCount() {
 		random := rand.New(rand.NewPCG(world.Random.Uint64(), 0))
-		s.cells = append(s.cells, &cellSeeder{random: random, planner: diskplan.New(random), storePairs: map[[2]string]bool{}})
+		s.cells = append(s.cells, &cellSeeder{random: random, planner: diskplan.New(random), storePairs: map[[2]string]bool{}, cutIDs: map[uint64][]uint64{}})
 	}
 	for index := range s.getStoreCount() {
 		store := world.AddStore(formatStoreName(index), diskplan.FormatRack(index, s.getStoreCount()))
@@ -95,7 +97,7 @@ func seedNodes(world *simhost.World, config settings) (*seeder, error) {
 	}
 	var group errgroup.Group
 	for _, cell := range s.cells {
-		group.Go(func() error { return cell.placeDisks(s.diskMebibytes << 20) })
+		group.Go(func() error { return cell.placeDisks(s.diskMebibytes<<20, s.snapshotsPerVM) })
 	}
 	err := group.Wait()
 	for _, cell := range s.cells {
@@ -137,7 +139,7 @@ func (s *seeder) addHost(world *simhost.World, index, vmCount int, group string)
 }
 
 // placeDisks gives each VM one disk of diskBytes or, if that is zero, those of the target fleet.
-func (c *cellSeeder) placeDisks(diskBytes uint64) error {
+func (c *cellSeeder) placeDisks(diskBytes uint64, snapshotsPerVM int) error {
 	for _, v := range c.vms {
 		sizes := []uint64{diskBytes}
 		if diskBytes == 0 {
@@ -160,6 +162,14 @@ func (c *cellSeeder) placeDisks(diskBytes uint64) error {
 		}
 		c.records = append(c.records, record.Encode(v))
 	}
+	for _, v := range c.vms {
+		for _, snapshot := range diskplan.BuildSnapshots(c.random, v.Spec, snapshotsPerVM) {
+			c.records = append(c.records, record.Encode(snapshot))
+			for _, disk := range snapshot.Disks {
+				c.cutIDs[disk.Id] = append(c.cutIDs[disk.Id], snapshot.CutId)
+			}
+		}
+	}
 	return nil
 }
 
@@ -176,8 +186,13 @@ func (c *cellSeeder) addStorePairs(disk *segments.Disk) {
 func (s *seeder) fillNodes(world *simhost.World) {
 	for _, cell := range s.cells {
 		for _, disk := range cell.disks {
-			for index := range disk.Segments {
-				world.FoundSegment(disk.BuildConfiguration(index))
+			configs := make([]vdisk.SegmentConfig, len(disk.Segments))
+			for index := range configs {
+				configs[index] = disk.BuildConfiguration(index)
+				world.FoundSegment(configs[index])
+			}
+			if cutIDs := cell.cutIDs[disk.Id]; len(cutIDs) > 0 {
+				world.SeedCuts(configs, cutIDs)
 			}
 		}
 		for _, v := range cell.vms {

@@ -19,6 +19,7 @@ type snapshotState struct {
 	// sentReports has the latest reports since the admission that list a cut.
 	sentReports        map[segmentKey]*nodepb.SnapshotReport
 	requestedManifests []cutKey
+	seeded             seededReports
 }
 
 func newSnapshotState() snapshotState {
@@ -27,6 +28,10 @@ func newSnapshotState() snapshotState {
 
 // AddCut gives every replica of the disks a cut.
 func (w *World) AddCut(cutID uint64, diskIDs ...uint64) {
+	if w.seededCuts != nil {
+		w.addSeededCut(cutID, diskIDs)
+		return
+	}
 	if w.cuts == nil {
 		w.cuts = map[uint64][]uint64{}
 	}
@@ -52,6 +57,10 @@ func (s *Store) takeTaskCut(report *nodepb.TaskReport) {
 
 // applySnapshotCommand returns whether a heartbeat must follow.
 func (s *Store) applySnapshotCommand(command *nodepb.StoreCommand) bool {
+	if s.world.seededCuts != nil {
+		s.applySeededCommand(command)
+		return command.GetAdmit() != nil
+	}
 	switch body := command.Body.(type) {
 	case *nodepb.StoreCommand_Admit:
 		clear(s.snapshots.sentReports)
@@ -91,6 +100,9 @@ func (s *Store) deleteCut(key cutKey) {
 
 // takeSnapshotReports returns the reports that have changed.
 func (s *Store) takeSnapshotReports() (reports []*nodepb.SnapshotReport) {
+	if s.world.seededCuts != nil {
+		return s.takeSeededReports()
+	}
 	for _, diskID := range slices.Sorted(maps.Keys(s.world.cuts)) {
 		for index := range uint32(vdisk.MaxSegmentCount) {
 			key := segmentKey{vdisk.ID(diskID), index}

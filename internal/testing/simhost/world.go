@@ -65,6 +65,8 @@ type World struct {
 	segments map[segmentKey]*signedConfig
 	// cuts is keyed by disk id. Each replica has those that its node has not deleted.
 	cuts map[uint64][]uint64
+	// seededCuts replaces cuts unless it is nil.
+	seededCuts map[uint64]*seededCuts
 	// runningCopies is keyed by VM id.
 	runningCopies map[uint64][]*simulatedCopy
 	// hostsByVM has every host that has ever heard of a VM.
