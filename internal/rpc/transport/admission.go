@@ -59,6 +59,8 @@ type admittedConn struct {
 	net.Conn
 	startTime                   time.Time
 	releasePermit, endHandshake func()
+	// acquirePermit, unless nil, regains the permit after each read of the handshake.
+	acquirePermit func() error
 }
 
 func (l *admittingListener) Accept() (net.Conn, error) {

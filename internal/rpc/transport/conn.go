@@ -32,20 +32,21 @@ type secureConn struct {
 
 func newSecureConn(ctx context.Context, tcp net.Conn, newSide func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureConn, error) {
 	var onReadWait func()
+	var onReadEnd func() error
 	if admitted, isAdmitted := tcp.(*admittedConn); isAdmitted {
 		defer admitted.endHandshake()
-		tcp, onReadWait = admitted.Conn, admitted.releasePermit
+		tcp, onReadWait, onReadEnd = admitted.Conn, admitted.releasePermit, admitted.acquirePermit
 	}
 	socket, err := newBatchingSocket(tcp)
 	if err != nil {
 		return nil, err
 	}
-	socket.onReadWait = onReadWait
+	socket.onReadWait, socket.onReadEnd = onReadWait, onReadEnd
 	conn := &secureConn{Conn: tcp, socket: socket, tls: newSide(socket, config)}
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
-	socket.onReadWait = nil
+	socket.onReadWait, socket.onReadEnd = nil, nil
 	conn.peer, err = pki.ParseIdentity(conn.tls.ConnectionState().PeerCertificates[0])
 	return conn, err
 }

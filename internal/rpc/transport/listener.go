@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"drainless/internal/platform/listeners"
@@ -31,6 +32,7 @@ type Listener struct {
 	transport *Transport
 	socket    net.Listener
 	config    *tls.Config
+	slots     *semaphore.Weighted
 	accepted  chan Conn
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -52,6 +54,7 @@ func (t *Transport) Listen(address string, allowedRoles ...pki.Role) (*Listener,
 		transport: t,
 		socket:    socket,
 		config:    t.credentials.NewServerTLSConfig(allowedRoles...),
+		slots:     semaphore.NewWeighted(getHandshakeSlotCount()),
 		accepted:  make(chan Conn),
 		logLimit:  rate.Sometimes{Interval: time.Second},
 	}
@@ -112,7 +115,7 @@ func (l *Listener) acceptSockets() {
 }
 
 func (l *Listener) admit(ctx context.Context, socket net.Conn) {
-	conn, err := l.transport.performHandshake(ctx, socket, tls.Server, l.config)
+	conn, err := l.transport.performHandshake(ctx, limitComputation(ctx, socket, l.slots), tls.Server, l.config)
 	if err != nil {
 		// EOF is a port probe or a client that timed out.
 		if l.ctx.Err() == nil && !errors.Is(err, io.EOF) {

@@ -37,8 +37,9 @@ type batchingSocket struct {
 	received                  *buffer.Buffer
 	unread                    []byte
 	readErr                   error
-	// onReadWait, unless nil, runs before Read waits for the peer.
+	// onReadWait, unless nil, runs before Read waits for the peer, and onReadEnd after it has received bytes.
 	onReadWait func()
+	onReadEnd  func() error
 	// tryReadFunc is the method value of tryRead, allocated once.
 	tryReadFunc func(descriptor uintptr) bool
 
@@ -73,6 +74,11 @@ func (s *batchingSocket) Read(destination []byte) (int, error) {
 		}
 		if s.readErr != nil {
 			return 0, s.readErr
+		}
+		if s.onReadEnd != nil {
+			if err := s.onReadEnd(); err != nil {
+				return 0, err
+			}
 		}
 		if len(s.unread) == 0 {
 			return 0, errBufferEmpty
