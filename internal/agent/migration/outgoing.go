@@ -17,8 +17,13 @@ import (
 	"drainless/internal/vmm"
 )
 
-// minPacedBytes is the smallest chunk that can build a queue on the link.
-const minPacedBytes = 32 << 10
+const (
+	// minPacedBytes is the smallest chunk that can build a queue on the link.
+	minPacedBytes = 32 << 10
+	// queuedKeepaliveInterval applies while an attempt waits for its launch or a slot. On a busy
+	// host, frequent keepalives of many attempts take the CPU time of the work that they wait for.
+	queuedKeepaliveInterval = 2 * time.Second
+)
 
 // outgoingLink implements Link.
 type outgoingLink struct {
@@ -109,7 +114,7 @@ func (l *outgoingLink) SendPrepare(prepare *handoff.Message) error {
 // waitWithKeepalive repeats wait until it succeeds, as long as the destination answers.
 func (l *outgoingLink) waitWithKeepalive(wait func(context.Context) error) error {
 	for {
-		ctx, cancel := context.WithTimeout(l.ctx, keepaliveInterval)
+		ctx, cancel := context.WithTimeout(l.ctx, queuedKeepaliveInterval)
 		err := wait(ctx)
 		if cancel(); err == nil {
 			return nil
