@@ -74,8 +74,8 @@ func (b *benchmark) runCoreOnly() error {
 	}
 	printTime := time.Now()
 	cases := &coreCases{coreRun: run, onPhase: func(phase corePhase) {
-		b.printTarget(phase.longestCost <= maxStepCost, phase.name, "%.1f s, %.1f s of CPU, %d MiB written; longest step %d ms (%s); at most %d commands",
-			phase.duration.Seconds(), phase.totalCost.Seconds(), phase.writtenBytes>>20, phase.longestCost.Milliseconds(), phase.longestName, phase.maxCommandCount)
+		b.printTarget(phase.longestCost <= maxStepCost, phase.name, "%.1f s, %.1f s of CPU, %d MiB written; longest step %d ms (%s); at most %d objects",
+			phase.duration.Seconds(), phase.totalCost.Seconds(), phase.writtenBytes>>20, phase.longestCost.Milliseconds(), phase.longestName, phase.maxReconcileCount)
 	}, onStatus: func(status *apiv1.ClusterStatus) {
 		if time.Since(printTime) > 10*time.Second {
 			printTime = time.Now()

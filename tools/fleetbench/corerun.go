@@ -70,9 +70,9 @@ type coreInput struct {
 type stepCosts struct {
 	longestCost, totalCost time.Duration
 	longestName            string
-	// maxCommandCount is that of one step.
-	commandCount, maxCommandCount int
-	writtenBytes                  int
+	// maxReconcileCount is that of one step.
+	maxReconcileCount int
+	writtenBytes      int
 }
 
 func newCoreRun(config settings, seed uint64, signer vdisk.Signer, measureCost func(func()) time.Duration) (*coreRun, error) {
@@ -164,7 +164,6 @@ func (r *coreRun) SendToStore(session core.Session, command *nodepb.StoreCommand
 func (*coreRun) Notify(core.Topic) {}
 
 func (r *coreRun) sendCommand(session core.Session, command proto.Message) {
-	r.commandCount++
 	r.effects = append(r.effects, func() {
 		if receive := r.receivers[session]; receive != nil {
 			command = proto.Clone(command)
@@ -175,7 +174,7 @@ func (r *coreRun) sendCommand(session core.Session, command proto.Message) {
 
 // runStep is one update of a leader.
 func (r *coreRun) runStep(name string, change func()) {
-	previousCount := r.commandCount
+	previousCount := r.core.GetReconcileCount()
 	cost := r.measureCost(func() {
 		r.core.SetTime(r.world.Now())
 		r.core.Settle()
@@ -185,7 +184,7 @@ func (r *coreRun) runStep(name string, change func()) {
 	if r.totalCost += cost; cost > r.longestCost {
 		r.longestCost, r.longestName = cost, name
 	}
-	r.maxCommandCount = max(r.maxCommandCount, r.commandCount-previousCount)
+	r.maxReconcileCount = max(r.maxReconcileCount, r.core.GetReconcileCount()-previousCount)
 	r.world.RunUntil(r.world.Now().Add(cost))
 	for _, effect := range r.effects {
 		effect()

@@ -54,8 +54,8 @@ const (
 	// sufficientHostCount lets the leader of a large fleet schedule before half of the
 	// hosts have reported. Only the VMs of those hosts are ready then, so no host is overloaded.
 	sufficientHostCount = 2000
-	// maxQueuedVMCount is where a step stops taking inputs.
-	maxQueuedVMCount = 1024
+	// maxQueuedVMCount is where a step stops taking inputs, and where queueVMSoon postpones.
+	maxQueuedVMCount = 512
 )
 
 // Session identifies one stream of a node. It is never zero and never reused.
@@ -146,7 +146,8 @@ type Core struct {
 	tombstones  *writes.BoundedSet[*record.Tombstone]
 
 	vmQueue workqueue.Queue[*vm]
-	vmPolls *timers.PollQueue
+	// postponedVMs has those of queueVMSoon, so that they delay no poll.
+	vmPolls, postponedVMs *timers.PollQueue
 
 	dispatcher *calls.Dispatcher
 	// isWarm is set once nearly all nodes have reported, or warmupTimeout has passed.
@@ -154,6 +155,7 @@ type Core struct {
 	hasHostMajority             bool
 	warmupDeadline              time.Time
 	counts                      counts
+	reconcileCount              int
 }
 
 // counts are kept current so that the cluster's status needs no scan.
@@ -166,7 +168,7 @@ type counts struct {
 func (c *Core) Settle() {
 	c.updateWarmup()
 	c.Features.EnableSupported()
-	for {
+	for ; ; c.reconcileCount++ {
 		c.writes.Flush()
 		if !c.Machines.ReconcileNext() && !c.storage.ReconcileNext() && !c.vmQueue.RunNext(c.reconcileVM) && !c.grants.ReconcileNext() &&
 			!c.scheduler.ReconcileNext() && !c.Snapshots.ReconcileNext() {

@@ -87,6 +87,7 @@ type grantsVM struct {
 
 func (g grantsVM) MayUseDisks() bool    { return g.v.mayUseDisks() || g.c.findClaimant(g.v) != nil }
 func (g grantsVM) HasOpenAttempt() bool { return g.v.attempt != nil }
+func (g grantsVM) QueueReconcileSoon()  { g.c.queueVMSoon(g.v) }
 func (g grantsVM) QueueReconcile()      { g.c.vmQueue.Push(g.v) }
 
 func (g grantsVM) HasConfirmedDisks() bool {

@@ -48,11 +48,11 @@ func (x *Index) NewCore(config Config, records []record.Record, now time.Time) (
 		vmsByNIC:     x.vmsByNIC,
 		unknownVMs:   map[uint64]*vm{},
 	}
-	c.clock.AfterCallback, c.vmPolls = c.writes.Flush, timers.NewPollQueue(c.clock)
+	c.clock.AfterCallback, c.vmPolls, c.postponedVMs = c.writes.Flush, timers.NewPollQueue(c.clock), timers.NewPollQueue(c.clock)
 	c.dispatcher = calls.NewDispatcher(c.writes, c.clock, func() uint64 { return c.config.Term }, config.Random.Uint64()>>1)
 	c.requests = apicall.LoadRequests(c.writes, c.clock, record.Select[*record.Request](records))
 	c.tombstones = writes.LoadBoundedSet(c.writes, record.Select[*record.Tombstone](records), cmp.Or(config.TombstoneCount, defaultTombstoneCount))
-	c.tombstones.IsNeeded = c.hasAbsentStore
+	c.tombstones.IsNeeded = c.isTombstoneNeeded
 	c.Features = features.Load(features.Config{
 		Environment: featuresEnvironment{c}, Writes: c.writes, Clock: c.clock, Logger: config.Logger,
 		Features: config.Features, ControllerDeadAfter: max(config.StoreDeadAfter, warmupTimeout),
@@ -162,6 +162,9 @@ func (c *Core) resumeDisks() {
 func (c *Core) Start(now time.Time) {
 	c.clock.Restart(now)
 	c.startTime = now
+	for _, v := range c.vmQueue.TakeExcess(maxQueuedVMCount) {
+		c.queueVMSoon(v)
+	}
 	c.watchReachability(c.hostsByName.Values()...)
 	c.grants.Start()
 	c.Machines.Start()
@@ -181,8 +184,12 @@ func (c *Core) addTombstone(id uint64, absentStores ...string) {
 	c.tombstones.Add(&record.Tombstone{Id: id, CreateUnixNs: c.clock.Now().UnixNano(), AbsentStores: absentStores})
 }
 
-// hasAbsentStore reports whether a node may yet return with a replica of the deleted disk.
-func (c *Core) hasAbsentStore(tombstone *record.Tombstone) bool {
+// isTombstoneNeeded reports whether a node may yet return with a copy of the deleted VM, or a replica of the deleted disk.
+func (c *Core) isTombstoneNeeded(tombstone *record.Tombstone) bool {
+	if tombstone.IsOfVm {
+		// The record does not say which confirmed host had a copy.
+		return c.counts.connectedHosts < len(c.hosts) || c.unknownVMs[tombstone.Id] != nil
+	}
 	return slices.ContainsFunc(tombstone.AbsentStores, func(name string) bool {
 		s, _ := c.storage.GetStores().Get(name)
 		return s != nil && !s.IsConnected() && !s.IsRemoved

@@ -28,3 +28,6 @@ func (c *Core) QueuePollingVMs() {
 
 // ObserveWrites passes each record to observe just before it is written.
 func (c *Core) ObserveWrites(observe func(record.Record)) { c.writes.Observe = observe }
+
+// GetReconcileCount returns the number of times that Settle has reconciled an object.
+func (c *Core) GetReconcileCount() int { return c.reconcileCount }

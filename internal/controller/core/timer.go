@@ -17,6 +17,15 @@ func (c *Core) schedulePoll(v *vm, interval time.Duration) {
 	c.vmPolls.Schedule(&v.poll, interval, func() { c.vmQueue.Push(v) })
 }
 
+// queueVMSoon is for a change that concerns the VMs of a whole fleet at once. It queues the VM now, or later if many are queued.
+func (c *Core) queueVMSoon(v *vm) {
+	if c.vmQueue.GetLength() < maxQueuedVMCount {
+		c.vmQueue.Push(v)
+	} else {
+		c.postponedVMs.Append(func() { c.vmQueue.Push(v) })
+	}
+}
+
 // getBackoff returns a jittered delay that doubles with failureCount up to limit.
 func (c *Core) getBackoff(failureCount uint32, limit time.Duration) time.Duration {
 	delay := min(50*time.Millisecond<<min(failureCount, 10), limit)

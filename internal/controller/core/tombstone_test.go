@@ -120,3 +120,27 @@ func TestRestoredVMDoesNotBootOnADiskThatSomeSegmentsHaveDeleted(t *testing.T) {
 		})
 	}
 }
+
+func TestTombstoneOfAVMOutlastsLaterDeletions(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.Config.TombstoneCount = 2
+	c.RestartController(0)
+	deleted := c.CreateVM("vm", "host-0")
+	rotate := func() {
+		for range 5 {
+			c.CreateDisk("other", coretest.Mebibyte)
+			coretest.MustCall(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "other"})
+		}
+	}
+	c.ConfirmRunningHostDown(c.Hosts[0])
+	c.DeleteKeepingDisks("vm")
+	rotate()
+	c.RestartController(0)
+	rotate()
+	c.ReconnectHost(c.Hosts[0])
+	c.Sleep(10 * time.Second)
+	c.RequireRunningHosts(deleted)
+	require.Empty(t, c.ListVMs())
+	rotate()
+	require.Len(t, coretest.ListRecords[*record.Tombstone](c), 2)
+}

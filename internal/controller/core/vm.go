@@ -227,6 +227,7 @@ func (c *Core) removeVM(v *vm, deleteDisks bool, permit grants.Permit) {
 	}
 	if v.HasUnconfirmedCopy || len(v.reporters) > 0 {
 		c.addTombstone(v.Spec.Id)
+		writes.Edit(c.writes, c.tombstones.Get(v.Spec.Id)).IsOfVm = true
 	}
 	v.isDeleted = true
 	c.scheduler.LeaveGroup(&v.schedule)

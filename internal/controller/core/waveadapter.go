@@ -170,6 +170,7 @@ func (v waveVM) SetFailureReason(reason string)     { v.vm.edit().Reason = reaso
 func (v waveVM) ResetFailedAttempts()               { v.vm.edit().FailedAttemptCount = 0 }
 func (v waveVM) WaitForGrant() bool                 { return v.core.waitForMigrationGrant(v.vm) }
 func (v waveVM) ExceedsSurveyLimit() bool           { return v.vm.grants.ExceedsSurveyLimit() }
+func (v waveVM) QueueSoon()                         { v.core.queueVMSoon(v.vm) }
 func (v waveVM) Queue()                             { v.core.vmQueue.Push(v.vm) }
 func (v waveVM) QueueAt(deadline time.Time)         { v.core.scheduleReconcile(v.vm, deadline) }
 

@@ -568,7 +568,9 @@ type Tombstone struct {
 	// absent_stores are the members of a disk that were disconnected at its deletion.
 	AbsentStores []string `protobuf:"bytes,3,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
 	// is_withdrawn is set by a restore if the deletion may have reached no quorum. Such a tombstone deletes nothing.
-	IsWithdrawn   bool `protobuf:"varint,4,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
+	IsWithdrawn bool `protobuf:"varint,4,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
+	// is_of_vm keeps it while a host is absent. A controller that drops the field only evicts it earlier.
+	IsOfVm        bool `protobuf:"varint,5,opt,name=is_of_vm,json=isOfVm,proto3" json:"is_of_vm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +629,13 @@ func (x *Tombstone) GetAbsentStores() []string {
 func (x *Tombstone) GetIsWithdrawn() bool {
 	if x != nil {
 		return x.IsWithdrawn
+	}
+	return false
+}
+
+func (x *Tombstone) GetIsOfVm() bool {
+	if x != nil {
+		return x.IsOfVm
 	}
 	return false
 }
@@ -835,12 +844,13 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\fConsoleInput\x12,\n" +
 	"\x12start_grant_number\x18\x01 \x01(\rR\x10startGrantNumber\x12*\n" +
 	"\x0eaccepted_bytes\x18\x02 \x01(\rH\x00R\racceptedBytes\x88\x01\x01B\x11\n" +
-	"\x0f_accepted_bytes\"\x89\x01\n" +
+	"\x0f_accepted_bytes\"\xa3\x01\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12#\n" +
 	"\rabsent_stores\x18\x03 \x03(\tR\fabsentStores\x12!\n" +
-	"\fis_withdrawn\x18\x04 \x01(\bR\visWithdrawn\"\x88\x02\n" +
+	"\fis_withdrawn\x18\x04 \x01(\bR\visWithdrawn\x12\x18\n" +
+	"\bis_of_vm\x18\x05 \x01(\bR\x06isOfVm\"\x88\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -11,6 +11,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/workqueue"
@@ -71,9 +73,10 @@ type Manager struct {
 	startTime time.Time
 	// surveyedSegmentCount covers the open surveys.
 	surveyedSegmentCount int
-	// postponedSurveys wait for maxRequestedSegmentCount, and postponedLedgers for maxEarlySegmentCount.
+	// postponedSurveys wait for maxRequestedSegmentCount, and postponedLedgers for canTryEarlySurvey.
 	postponedSurveys []func()
 	postponedLedgers []*Ledger
+	earlySurveyLimit *rate.Limiter
 	// unreportedHost is the result of FindUnreportedHost, and staleSets wait until it is empty.
 	unreportedHost string
 	staleSets      []*Set
@@ -82,6 +85,7 @@ type Manager struct {
 // Configure prepares a zero Manager, which until then can only create ledgers, for one term. The hosts' records must be loaded.
 func (m *Manager) Configure(config Config) {
 	*m = Manager{config: config, polls: timers.NewPollQueue(config.Clock), unreportedHost: config.FindUnreportedHost("")}
+	m.earlySurveyLimit = rate.NewLimiter(earlySurveysPerSecond, earlySurveyBurst)
 }
 
 // Start begins the timeouts of the imports and exports that an earlier leader has granted.
@@ -95,7 +99,7 @@ func (m *Manager) ReconcileNext() bool {
 		m.postponedSurveys[0], m.postponedSurveys = nil, m.postponedSurveys[1:]
 		send()
 	case m.queue.RunNext((*Ledger).reconcile):
-	case len(m.postponedLedgers) > 0 && m.surveyedSegmentCount < maxEarlySegmentCount:
+	case len(m.postponedLedgers) > 0 && m.canTryEarlySurvey():
 		l := m.postponedLedgers[0]
 		m.postponedLedgers[0], m.postponedLedgers, l.isPostponed = nil, m.postponedLedgers[1:], false
 		l.reconcile()

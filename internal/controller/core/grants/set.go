@@ -20,6 +20,8 @@ type VM interface {
 	// SupersedeCopies records that no copy with a grant up to number may run.
 	SupersedeCopies(number uint32)
 	QueueReconcile()
+	// QueueReconcileSoon is for a loop over the fleet. The VM may have to wait for a later step.
+	QueueReconcileSoon()
 }
 
 // Set has the ledgers of one VM's disks. A copy has one grant number for all of them, so they share the VM's counter while they are attached.

@@ -26,7 +26,7 @@ func (m *Manager) AdvanceUnreportedHost() {
 	}
 	for _, s := range m.staleSets {
 		if s.IsStale() {
-			s.vm.QueueReconcile()
+			s.vm.QueueReconcileSoon()
 		}
 	}
 	m.staleSets = nil

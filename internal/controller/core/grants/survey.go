@@ -19,6 +19,8 @@ const (
 	maxSurveyedSegmentCount = 2048
 	// Early surveys stop below that limit, so that they delay no wave. Those that commands need stop above it.
 	maxEarlySegmentCount, maxRequestedSegmentCount = maxSurveyedSegmentCount / 2, 2 * maxSurveyedSegmentCount
+	// These also bound the tries that start no survey, as while the store nodes are down.
+	earlySurveysPerSecond, earlySurveyBurst = 5000, 1024
 )
 
 // surveyState is empty for a reconciled disk.
@@ -147,12 +149,17 @@ func (l *Ledger) QueueEarlySurvey() {
 	}
 }
 
+// canTryEarlySurvey lets the Hellos go first. A survey that precedes its holder's Hello must be repeated.
+func (m *Manager) canTryEarlySurvey() bool {
+	return m.surveyedSegmentCount < maxEarlySegmentCount && !m.config.Storage.MayHaveDeferredHellos() && m.earlySurveyLimit.TokensAt(m.config.Clock.Now()) >= 1
+}
+
 func (l *Ledger) reconcile() {
 	if l.isRemoved {
 		return
 	}
 	hasNewSurvey := l.lastSurvey != nil && l.lastSurvey.endTime.Equal(l.config.Clock.Now())
-	if m := l.manager; l.needsEarlySurvey() && !hasNewSurvey && m.surveyedSegmentCount >= maxEarlySegmentCount {
+	if m := l.manager; l.needsEarlySurvey() && !hasNewSurvey && (!m.canTryEarlySurvey() || !m.earlySurveyLimit.AllowN(l.config.Clock.Now(), 1)) {
 		if !l.isPostponed {
 			l.isPostponed, m.postponedLedgers = true, append(m.postponedLedgers, l)
 		}

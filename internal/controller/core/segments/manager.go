@@ -119,13 +119,12 @@ type Manager struct {
 	sharedGroups   map[record.SegmentKey]*group
 	copysets       map[copysetKey]*copyset
 
-	queuedGroups []*group
-	// blockedGroups wait for something that does not queue them, such as free space.
-	blockedGroups []*group
+	queuedGroups                   []*group
+	unsharedRetries, sharedRetries retryQueue
 	// queuedStores have an outbox that is not empty.
 	queuedStores []*Store
 
-	repetitionLimit *rate.Limiter
+	repetitionLimit, splitLimit *rate.Limiter
 
 	healthCheckTime, waitLogTime time.Time
 	// loggedGroup is the last example of a waiting group. While it waits, no scan is needed for another.
@@ -139,6 +138,7 @@ func (x *Index) NewManager(config Config, stores []*record.Store) *Manager {
 	m := x.manager
 	m.config, m.repetitionLimit = config, rate.NewLimiter(repeatedTokensPerSecond, repeatedTokenBurst)
 	m.incarnations, m.surveys, m.orphanDiskIDs, m.unsharedGroups = map[uint64]*Store{}, map[uint64]*Survey{}, map[uint64]bool{}, map[*group]bool{}
+	m.splitLimit = rate.NewLimiter(splitsPerSecond, splitBurst)
 	m.healthCheckTime, m.waitLogTime = config.GetTime(), config.GetTime()
 	m.updateCells()
 	for _, value := range stores {
@@ -182,33 +182,6 @@ func (m *Manager) queueGroup(g *group) {
 func (m *Manager) queueGroupsOf(s *Store) {
 	for _, r := range s.replicas {
 		m.queueGroup(r.group)
-	}
-}
-
-// Blocked groups are reconciled again at this rate.
-const (
-	blockedGroupInterval  = 100 * time.Millisecond
-	blockedGroupBatchSize = 256
-)
-
-func (m *Manager) retryGroupLater(g *group) {
-	if g.isBlocked {
-		return
-	}
-	g.isBlocked = true
-	if m.blockedGroups = append(m.blockedGroups, g); len(m.blockedGroups) == 1 {
-		m.scheduleAfter(blockedGroupInterval, m.retryBlockedGroups)
-	}
-}
-
-func (m *Manager) retryBlockedGroups() {
-	retriedCount := min(len(m.blockedGroups), blockedGroupBatchSize)
-	for _, g := range m.blockedGroups[:retriedCount] {
-		g.isBlocked = false
-		m.queueGroup(g)
-	}
-	if m.blockedGroups = m.blockedGroups[retriedCount:]; len(m.blockedGroups) > 0 {
-		m.scheduleAfter(blockedGroupInterval, m.retryBlockedGroups)
 	}
 }
 

@@ -127,9 +127,9 @@ func (m *Manager) findMovableSegment(source, target *Store, required *copyset) (
 	}
 	isAvailable := func(r *replica) bool { return m.isStable(r.store) && (r.isHealthy() || r.store == source) }
 	for _, r := range source.replicas {
-		// Only a shared group is known to have three complete voters, and nothing else to do.
+		// Only a shared group is known to have three complete voters.
 		g := r.group
-		if !g.isShared() || required != nil && g.copyset != required || !r.allowsDomainOf(target) || g.countVoters(isAvailable) < vdisk.ReplicaCount {
+		if !g.isShared() || g.isBlocked || required != nil && g.copyset != required || !r.allowsDomainOf(target) || g.countVoters(isAvailable) < vdisk.ReplicaCount {
 			continue
 		}
 		for id := range g.iterateSegments() {

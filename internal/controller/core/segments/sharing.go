@@ -13,7 +13,7 @@ import (
 // so the leader's work and most of its memory follow the number of configurations.
 //
 // A shared group never changes its configuration. Each of its replicas is steady while its store is connected, and has
-// the zero state otherwise. A segment of which that is not true, or which needs a step, first gets a group of its own.
+// the zero state otherwise. A segment of which that is not true, or which takes a step, first gets a group of its own.
 
 type segmentID struct {
 	disk  *Disk
@@ -34,12 +34,14 @@ type segmentState struct {
 
 // sharing is the part that only a shared group has.
 type sharing struct {
-	// segments is empty once the group has ended. The first is also the group's segmentID, which messages give as an example.
+	// segments is empty once the group has ended. One is also the group's segmentID, which messages give as an example.
 	segments []segmentID
 	// watchedDisks get a NotifyDisk when the group is next reconciled.
 	watchedDisks []*Disk
 	// hashSum is the sum of computeHash over segments.
 	hashSum uint64
+	// blockedCount is the number of times that a segment has had no successor.
+	blockedCount int
 }
 
 func (g *group) isShared() bool { return g.sharing != nil }
@@ -209,13 +211,6 @@ func (m *Manager) reconcileSharedGroup(g *group) {
 	if g.countSegments() == 0 {
 		return
 	}
-	// Without a quorum no step is possible, and an outage of most stores would split every group.
-	if g.countVoters((*replica).isVoting) >= vdisk.Quorum && g.needsNewConfiguration() {
-		for _, id := range slices.Clone(g.sharing.segments) {
-			m.splitSegment(id)
-		}
-		return
-	}
 	g.checkVoters()
 	m.updateHealth(g)
 	for _, d := range g.sharing.watchedDisks {
@@ -224,6 +219,30 @@ func (m *Manager) reconcileSharedGroup(g *group) {
 		}
 	}
 	g.sharing.watchedDisks = nil
+	if g.countVoters((*replica).isVoting) >= vdisk.Quorum && g.needsNewConfiguration() {
+		m.splitReadySegments(g)
+	}
+}
+
+// These bound the searches for a successor of a shared segment. The full fleet can rebuild about 200 segments per second.
+const splitsPerSecond, splitBurst = 1000, 256
+
+// splitReadySegments splits off segments while each can start an election. The others stay shared,
+// since the loss of a third of the store nodes would otherwise split millions in one step.
+func (m *Manager) splitReadySegments(g *group) {
+	for m.splitLimit.AllowN(m.config.GetTime(), 1) {
+		// The segments take turns, since a target may have space only for some.
+		g.segmentID = g.sharing.segments[g.sharing.blockedCount%g.countSegments()]
+		if m.chooseSuccessor(g) == nil {
+			g.sharing.blockedCount++
+			break
+		}
+		m.reconcileGroup(m.splitSegment(g.segmentID)) // The next segment must see its target as taken.
+		if m.config.EndWrite(); g.countSegments() == 0 {
+			return
+		}
+	}
+	m.retryGroupLater(g)
 }
 
 func (id segmentID) getLiveBytes() int64 {

@@ -86,4 +86,6 @@ type VMControl interface {
 	// Queue has the VM reconciled, and QueueAt does so no later than deadline.
 	Queue()
 	QueueAt(deadline time.Time)
+	// QueueSoon is Queue for a loop over the fleet. The VM may have to wait for a later step.
+	QueueSoon()
 }

@@ -192,7 +192,7 @@ func (s *Scheduler) RequeueUnplacedVMs() {
 	s.clock.Schedule(s.clock.Now().Add(unplacedRetryDelay), func() {
 		for _, v := range s.unplacedVMs {
 			v.isUnplaced = false
-			v.Queue()
+			v.QueueSoon()
 		}
 		s.unplacedVMs, s.isUnplacedRetryScheduled = nil, false
 	})
