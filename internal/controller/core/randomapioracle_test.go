@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -31,6 +32,8 @@ type oracle struct {
 	// unwrittenClones has the disks of the clones that no copy or import has completed.
 	unwrittenClones map[uint64]bool
 	removedHosts    []string
+	// rebootedHosts have lost their records of attempts.
+	rebootedHosts []string
 	// warnings has the log of each term after the first.
 	warnings strings.Builder
 }
@@ -127,13 +130,21 @@ func (g *generator) checkDiskReleased(vmID uint64, d *apiv1.DiskSpec) {
 
 var conflictPattern = regexp.MustCompile(`to VM \\"([^"]+)\\"; delete that VM and keep its disks`)
 
-// applyRemedies does what the leader's log asks of the operator, and reports whether that was anything.
+// applyRemedies does what the leader's log or an unresolvable migration asks of the operator, and reports whether that was anything.
 func (g *generator) applyRemedies() (hasActed bool) {
 	matches := conflictPattern.FindAllStringSubmatch(g.warnings.String(), -1)
 	g.warnings.Reset()
 	for _, match := range matches {
 		if v, err := g.Term.Core.GetVM(&apiv1.GetVmRequest{Name: match[1]}); err == nil && len(g.World.ListRunningHosts(v.Spec.Id)) == 0 {
 			hasActed = startCall(g, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: match[1], Force: true}, nil) || hasActed
+		}
+	}
+	for _, migration := range g.ListMigrations(&apiv1.ListMigrationsRequest{OnlyOpen: true}) {
+		// Restored records may lack the destination.
+		hasRebooted := slices.ContainsFunc(g.rebootedHosts, func(name string) bool { return name == cmp.Or(migration.Destination, name) })
+		if migration.State == apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE && hasRebooted {
+			g.endOrderTimes[migration.VmId] = g.World.Now()
+			hasActed = startCall(g, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id, Restart: true}, nil) || hasActed
 		}
 	}
 	return hasActed

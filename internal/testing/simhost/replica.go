@@ -123,7 +123,9 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 	previous, exists := s.image.replicas[key]
 	joinedVersion := s.getJoinedVersion(config)
 	isNamed := slices.ContainsFunc(append(config.Members[:], config.Learner), func(member vdisk.Member) bool { return member.Node == s.Name })
-	switch {
+	switch dropped := s.image.droppedConfigs[key]; {
+	case !exists && config.Version < dropped.getConfig().Version:
+		return &nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, ConfigurationVersion: dropped.Version, Configuration: dropped.token}
 	case config.Version < previous.config.getConfig().Version:
 		report := s.buildReport(key)
 		report.Configuration = s.world.getToken(previous.config)
@@ -133,6 +135,7 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 			s.world.addViolation("%s was told to drop its replica of %v, which has no quorum without it", s.Name, key)
 		}
 		delete(s.image.replicas, key)
+		s.image.droppedConfigs[key] = signed
 		return nil
 	case config.Version > previous.config.getConfig().Version:
 		hasData := joinedVersion == 1 || previous.hasData && s.getJoinedVersion(previous.config.getConfig()) == joinedVersion
@@ -223,7 +226,7 @@ func (w *World) countCompleteVoters(key segmentKey, config vdisk.SegmentConfig, 
 func (w *World) checkConfiguration(key segmentKey, signed *signedConfig) {
 	config, previous := signed.SegmentConfig, w.segments[key].getConfig()
 	if config.Version == previous.Version && config != previous {
-		w.addViolation("segment %v has two configurations with version %d", key, config.Version)
+		w.addViolation("segment %v has two configurations with version %d: %+v and %+v", key, config.Version, previous, config)
 	}
 	if config.Version <= previous.Version {
 		return

@@ -24,6 +24,8 @@ type StoreImage struct {
 	boots        []*nodepb.StoreBoot
 	replicas     map[segmentKey]simulatedReplica
 	deletedDisks map[vdisk.ID]bool
+	// droppedConfigs has the configuration with which the node has last dropped a replica. No Hello lists it.
+	droppedConfigs map[segmentKey]*signedConfig
 }
 
 // Store is a simulated store node. It has configurations and no data.
@@ -105,12 +107,14 @@ func (s *Store) Kill() {
 
 // Wipe kills the node and empties its disk.
 func (s *Store) Wipe() {
-	s.Restore(StoreImage{position: &nodepb.StorePosition{Incarnation: s.world.Random.Uint64()}, replicas: map[segmentKey]simulatedReplica{}, deletedDisks: map[vdisk.ID]bool{}})
+	s.Restore(StoreImage{position: &nodepb.StorePosition{Incarnation: s.world.Random.Uint64()}, replicas: map[segmentKey]simulatedReplica{}, deletedDisks: map[vdisk.ID]bool{},
+		droppedConfigs: map[segmentKey]*signedConfig{}})
 }
 
 // CopyImage returns a copy of the node's disk.
 func (s *Store) CopyImage() StoreImage {
-	return StoreImage{position: proto.CloneOf(s.image.position), boots: s.image.boots, replicas: maps.Clone(s.image.replicas), deletedDisks: maps.Clone(s.image.deletedDisks)}
+	return StoreImage{position: proto.CloneOf(s.image.position), boots: s.image.boots, replicas: maps.Clone(s.image.replicas), deletedDisks: maps.Clone(s.image.deletedDisks),
+		droppedConfigs: maps.Clone(s.image.droppedConfigs)}
 }
 
 // Restore kills the node and replaces its disk with image.
