@@ -91,6 +91,7 @@ has_acknowledged_writes -DCONTROLLER_STOP -DKEEP_TOKEN
 has_acknowledged_writes -DCONTROLLER_STOP -DIGNORE_OTHER_START
 has_acknowledged_writes -DCONTROLLER_STOP -DIGNORE_LEADER
 has_acknowledged_writes -DCONTROLLER_STOP -DIGNORE_LOG_END
+has_acknowledged_writes -DCONTROLLER_STOP -DKEEP_MARKER
 witness_is_unreachable -DCONTROLLER_STOP -DWITNESS_RESTART
 verified -DSTORE_STOP
 has_acknowledged_writes -DSTORE_STOP -DNO_PEER

@@ -12,6 +12,7 @@ bit isRunning[MEMBER_COUNT] = 1;
 byte acknowledged[MEMBER_COUNT];         /* The last write that any process of a member has acknowledged. */
 byte heldToken[MEMBER_COUNT];            /* In a peer's memory, for member 0. */
 byte voucher, copyVoucher;               /* The peer that the stop record names. */
+byte marker;                             /* On the tmpfs of member 0's machine. */
 byte writeCount, stopCount;
 
 #define THIRD(a, b) (3 - (a) - (b))
@@ -47,9 +48,17 @@ inline startWithAllAnswers(m, a, b) {
   !isRunning[m] -> recordRequest(m, a); recordRequest(m, b); isRunning[m] = 1; directory[m].log = acknowledged[m]
 }
 
+/* --accept-old-records on member 0's machine, which reaches no peer. An operator answers for its log. */
+inline startWithOverride() {
+  !isRunning[0] -> isRunning[0] = 1; directory[0].log = acknowledged[0];
+#ifndef KEEP_MARKER
+  marker = 0
+#endif
+}
+
 inline stopInOrder(peer) {
   isRunning[0] && isRunning[peer] && stopCount < MAX_STOPS ->
-  stopCount++; isRunning[0] = 0;
+  stopCount++; isRunning[0] = 0; marker = stopCount;
   heldToken[peer] = stopCount; voucher = peer; directory[0].token = stopCount; directory[0].recordedLog = directory[0].log;
 #ifdef ANY_VOUCHER
   heldToken[THIRD(0, peer)] = (isRunning[THIRD(0, peer)] -> stopCount : 0)
@@ -70,7 +79,7 @@ inline stopInOrder(peer) {
 #endif
 
 inline startWithRecord(peer) {
-  !isRunning[0] && directory[0].token != 0 && HAS_RECORDED_LOG && IS_VOUCHED(peer) ->
+  !isRunning[0] && directory[0].token != 0 && marker == directory[0].token && HAS_RECORDED_LOG && IS_VOUCHED(peer) ->
 #ifndef KEEP_TOKEN
   heldToken[peer] = 0;
 #endif
@@ -93,10 +102,11 @@ active proctype cluster() {
   :: atomic { crash(0) } :: atomic { crash(1) } :: atomic { crash(2) }
   :: atomic { startWithLeader(0, 1, 2) } :: atomic { startWithLeader(1, 0, 2) } :: atomic { startWithLeader(2, 0, 1) }
   :: atomic { startWithAllAnswers(0, 1, 2) } :: atomic { startWithAllAnswers(1, 0, 2) } :: atomic { startWithAllAnswers(2, 0, 1) }
+  :: atomic { startWithOverride() }
   :: atomic { stopInOrder(1) } :: atomic { stopInOrder(2) }
   :: atomic { startWithRecord(1) } :: atomic { startWithRecord(2) }
   :: atomic { copy.log = directory[0].log; copy.token = directory[0].token; copy.recordedLog = directory[0].recordedLog; copyVoucher = voucher }
-  /* A rollback in place, or a start of the copy on any machine: the peers cannot tell them apart. */
+  /* A rollback in place, or a start of the copy on any machine: the peers cannot tell them apart. So no other start removes the marker here. */
   :: atomic { !isRunning[0] -> directory[0].log = copy.log; directory[0].token = copy.token; directory[0].recordedLog = copy.recordedLog; voucher = copyVoucher }
   /* A rollback of the log beneath the stop record. */
   :: atomic { !isRunning[0] -> directory[0].log = copy.log }

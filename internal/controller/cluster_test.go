@@ -66,10 +66,10 @@ func runController(pkiDirectory string) error {
 
 // process is a controller in a process of its own. It restarts after an exit that kill did not cause.
 type process struct {
-	name, dataDirectory, pkiDirectory string
-	address, peerAddress              string
-	arguments                         []string
-	log                               *os.File
+	name, dataDirectory, runtimeDirectory, pkiDirectory string
+	address, peerAddress                                string
+	arguments                                           []string
+	log                                                 *os.File
 
 	mutex   sync.Mutex
 	running *exec.Cmd
@@ -225,6 +225,7 @@ func (c *cluster) addController() *process {
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { os.RemoveAll(directory) })
 	p := &process{name: fmt.Sprintf("controller-%d", len(c.controllers)), dataDirectory: filepath.Join(directory, "data"), pkiDirectory: filepath.Join(directory, "pki")}
+	p.runtimeDirectory = filepath.Join(directory, "run")
 	require.NoError(c.t, pki.Issue(c.authority.Directory, p.pkiDirectory, pki.RoleController, p.name))
 	p.log, err = os.Create(filepath.Join(directory, "log"))
 	require.NoError(c.t, err)
@@ -248,7 +249,7 @@ func (c *cluster) addController() *process {
 func (p *process) setMembers(members ...*process) {
 	// etcd itself refuses every DNS name except the lower-case "localhost".
 	peerListen := strings.Replace(p.peerAddress, "127.0.0.1", "LocalHost", 1)
-	p.arguments = []string{"--listen", p.address, "--etcd-peer-listen", peerListen, "--data-directory", p.dataDirectory}
+	p.arguments = []string{"--listen", p.address, "--etcd-peer-listen", peerListen, "--data-directory", p.dataDirectory, "--runtime-directory", p.runtimeDirectory}
 	for _, member := range members {
 		p.arguments = append(p.arguments, "--etcd-cluster", member.name+"="+member.peerAddress)
 	}

@@ -22,6 +22,7 @@ import (
 const (
 	DefaultListen           = "127.0.0.1:7400"
 	DefaultEtcdPeerListen   = "127.0.0.1:7401"
+	DefaultRuntimeDirectory = "/run/drainless-controller"
 	DefaultStoreDeadAfter   = 5 * time.Minute
 	DefaultMigrationHistory = 100_000
 	DefaultMaxRebuilds      = 16
@@ -47,6 +48,8 @@ type Config struct {
 	MachineID origin.MachineID
 	// DataDirectory holds the embedded etcd member.
 	DataDirectory string
+	// RuntimeDirectory holds what a rollback of DataDirectory must not bring back.
+	RuntimeDirectory string
 	// EtcdPeerListen serves the other embedded etcd members.
 	EtcdPeerListen string
 	// EtcdCluster lists every embedded member as NAME=HOST:PORT, where NAME is
@@ -81,6 +84,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Advertise, "advertise", "", "address at which others reach --listen (default: the same)")
 	c.MachineID.BindFlag(flags)
 	flags.StringVar(&c.DataDirectory, "data-directory", "", "directory of the embedded etcd member")
+	flags.StringVar(&c.RuntimeDirectory, "runtime-directory", DefaultRuntimeDirectory, "directory for the proof of an orderly stop, on tmpfs")
 	flags.StringVar(&c.EtcdPeerListen, "etcd-peer-listen", DefaultEtcdPeerListen, "address for the other members of --etcd-cluster")
 	flags.StringSliceVar(&c.EtcdCluster, "etcd-cluster", nil, "all embedded etcd members, as NAME=HOST:PORT,... (default: only this controller)")
 	c.EtcdQuotaBytes = DefaultEtcdQuotaBytes
@@ -102,6 +106,7 @@ func (c *Config) applyDefaults() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Listen = cmp.Or(c.Listen, DefaultListen)
 	c.EtcdPeerListen = cmp.Or(c.EtcdPeerListen, DefaultEtcdPeerListen)
+	c.RuntimeDirectory = cmp.Or(c.RuntimeDirectory, DefaultRuntimeDirectory)
 	c.EtcdQuotaBytes = cmp.Or(c.EtcdQuotaBytes, DefaultEtcdQuotaBytes)
 	c.StoreDeadAfter = cmp.Or(c.StoreDeadAfter, DefaultStoreDeadAfter)
 	c.MaxRebuilds = cmp.Or(c.MaxRebuilds, DefaultMaxRebuilds)

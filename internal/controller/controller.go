@@ -162,7 +162,7 @@ func (d *daemon) openEtcd(ctx context.Context, listener net.Listener) (client *c
 	d.member, err = etcd.StartMember(ctx, etcd.MemberConfig{
 		Credentials: config.Credentials, Transport: config.Transport, Logger: config.Logger, ControllerAddress: config.Advertise,
 		DataDirectory: config.DataDirectory, PeerListen: config.EtcdPeerListen, Cluster: config.EtcdCluster, QuotaBytes: config.EtcdQuotaBytes,
-		FlushLog: config.FlushLog, AcceptsOldRecords: config.AcceptsOldRecords,
+		RuntimeDirectory: config.RuntimeDirectory, FlushLog: config.FlushLog, AcceptsOldRecords: config.AcceptsOldRecords,
 		ServeCause: func(getCause func() error) (func(), error) { return d.serveCause(listener, getCause) },
 	})
 	if err != nil {

@@ -96,9 +96,11 @@ func TestCopyOfAStopRecordPermitsNoVote(t *testing.T) {
 			restarted := c.controllers[0]
 			restarted.stop()
 			require.FileExists(t, restarted.dataDirectory+"/etcd/stop-record")
-			rollBack := copyDirectory(t, restarted.dataDirectory)
+			// The marker returns too, as if the copy had run on another machine, so only the peer can refuse.
+			rollBack, restoreMarker := copyDirectory(t, restarted.dataDirectory), copyDirectory(t, restarted.runtimeDirectory)
 			runAfterCopy(c)
 			rollBack()
+			restoreMarker()
 			restarted.start()
 			c.waitForLog(restarted, "start controller-2,")
 		})
@@ -135,8 +137,7 @@ func TestOverrideApartFromThePeerEndsAStopRecord(t *testing.T) {
 	peer.signal(syscall.SIGCONT)
 	rollBack()
 	restarted.arguments = arguments
-	violation := c.startAndCheckRefusal(restarted, "start controller-2,", "votes without the absent ones")
-	knownissue.ExpectFailure(t, "accepted-copy-leaves-stop-token-valid", violation)
+	require.NoError(t, c.startAndCheckRefusal(restarted, "start controller-2,", "votes without the absent ones"))
 }
 
 func TestGivenUpControllerIsRefusedWhileEtcdHasNoLeader(t *testing.T) {

@@ -11,7 +11,7 @@ A restarted controller or store replica cannot tell whether its directory was ro
 | Vote if a running peer led or followed | That peer may lag, and the absent member's commits are overwritten. |
 | A record on tmpfs with the boot id, the inode and an age limit, unlinked at the start | Rejected. A copy of the directory runs on another machine, the original starts, and its record is still there. That is the variants `NO_VOUCHER` and `NO_PEER` of the models, and 0.4.0 detects it. It also needs a timer, and ends at a reboot. |
 | A token with every peer, any of which confirms it | `ANY_VOUCHER`: a copy starts with one peer, and the original with the other. |
-| **A record in the data directory, confirmed once by the nodes that every other start must ask** | Chosen. It has no timer, and outlasts a clean reboot. |
+| **A record in the data directory, confirmed once by the nodes that every other start must ask** | Chosen. It has no timer. A controller also needs [a marker on tmpfs](../bugs/controller/accepted-copy-leaves-stop-token-valid.md). |
 
 **Controller.** A member starts if etcd has a leader or if all members answer. If its stop ends the quorum, the remaining peer is part of both ways. That peer keeps a token in memory, and discards it at any other request of the member and at any etcd leader. It takes the token only once it has no leader, since a read in an old term changes no log. `--accept-old-records` now asks the peers once, so that it discards the token too.
 
@@ -23,6 +23,6 @@ A controller's stop asks its peers for their members, which takes up to 2 s if o
 
 ## Not solved
 
-- A crash or a power cut. With machine 2 cut off, 1 commits with 3, 3 dies, and 1 is rolled back. Machines 1 and 2 then hold the same state as after a plain crash of 1 beside a dead 3, so no rule can tell the two apart.
+- A crash, a power cut, or the reboot of a controller. With machine 2 cut off, 1 commits with 3, 3 dies, and 1 is rolled back. Machines 1 and 2 then hold the same state as after a plain crash of 1 beside a dead 3, so no rule can tell the two apart.
 - Both remaining machines are down together. Tokens on disk would be rolled back with the directories.
-- A copy that starts with `--accept-old-records` while it cannot reach the peer leaves the token valid for the original: [accepted-copy-leaves-stop-token-valid](../bugs/controller/accepted-copy-leaves-stop-token-valid.md).
+- A copy on another machine that starts with `--accept-old-records` while it cannot reach the peer. The original and that peer are then a second set of controllers, as if the original had only been paused.

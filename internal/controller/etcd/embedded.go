@@ -58,7 +58,9 @@ type MemberConfig struct {
 	// ControllerAddress is where the other controllers reach this one.
 	ControllerAddress string
 	DataDirectory     string
-	PeerListen        string
+	// RuntimeDirectory is on tmpfs, and has the stop marker. Empty means that no stop record applies.
+	RuntimeDirectory string
+	PeerListen       string
 	// Cluster lists every member as NAME=HOST:PORT. Empty means only this one.
 	Cluster    []string
 	QuotaBytes uint64
@@ -69,6 +71,9 @@ type MemberConfig struct {
 	AcceptsOldRecords bool
 	// ServeCause answers each call to this controller with getCause, until stop.
 	ServeCause func(getCause func() error) (stop func(), err error)
+
+	// markedToken is the result of takeStopMarker.
+	markedToken string
 }
 
 // Member is an embedded etcd member. It has no client port: its only client is in this process.
@@ -94,6 +99,9 @@ func StartMember(ctx context.Context, config MemberConfig) (*Member, error) {
 	lock, err := filelock.ClaimDirectory(config.DataDirectory, name)
 	if err != nil {
 		return nil, fmt.Errorf("--data-directory %s: %w", config.DataDirectory, err)
+	}
+	if config.markedToken, err = takeStopMarker(config); err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	member, err := startEtcd(ctx, config, peerAddresses)
 	if err != nil {

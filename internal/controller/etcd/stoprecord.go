@@ -1,8 +1,10 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +28,8 @@ import (
 // A member whose orderly stop ends the quorum leaves a token with each remaining peer, and a stop record in its
 // directory. Every other way to start asks one of those peers or needs it in a quorum, and either discards its token.
 // So while they all have the token, no process of the member has run since, and the recorded log is its latest.
+// Only an operator's override or restore starts without those peers. So the record also needs a marker on tmpfs,
+// which every start removes, and which no rollback of the directory or of the machine's disks brings back.
 // model/controllerstop.pml checks this with rollbacks and copied directories.
 
 const (
@@ -50,11 +54,41 @@ func getStopRecordPath(config MemberConfig) string {
 	return filepath.Join(getEtcdDirectory(config), stopRecordFile)
 }
 
-// readStopRecord returns nil unless the directory has a record that describes its log.
+// getStopMarkerPath depends on the data directory, since several controllers may share a machine.
+func getStopMarkerPath(config MemberConfig) (string, error) {
+	directory, err := filepath.Abs(config.DataDirectory)
+	return filepath.Join(config.RuntimeDirectory, fmt.Sprintf("stop-%.8x", sha256.Sum256([]byte(directory)))), err
+}
+
+// takeStopMarker removes the marker, and returns its token or "". A directory of another user has no marker of this member.
+func takeStopMarker(config MemberConfig) (string, error) {
+	path, err := getStopMarkerPath(config)
+	if err != nil || config.RuntimeDirectory == "" {
+		return "", err
+	}
+	token, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
+		return "", nil
+	}
+	if err = errors.Join(err, os.Remove(path)); err != nil {
+		return "", fmt.Errorf("--runtime-directory %s: %w", config.RuntimeDirectory, err)
+	}
+	return string(token), nil
+}
+
+func saveStopMarker(config MemberConfig, token string) error {
+	path, err := getStopMarkerPath(config)
+	if err = cmp.Or(err, os.MkdirAll(config.RuntimeDirectory, 0o700)); err != nil {
+		return fmt.Errorf("--runtime-directory %q: %w", config.RuntimeDirectory, err)
+	}
+	return atomicfile.ReplaceWithoutSync(path, []byte(token))
+}
+
+// readStopRecord returns nil unless the directory has a record that describes its log, and that the marker has named.
 func readStopRecord(config MemberConfig) *stopRecord {
 	record := &stopRecord{}
 	contents, err := os.ReadFile(getStopRecordPath(config))
-	if err != nil || json.Unmarshal(contents, record) != nil {
+	if err != nil || json.Unmarshal(contents, record) != nil || record.Token != config.markedToken {
 		return nil
 	}
 	if log, err := readStoredLog(config); err != nil || log != record.Log {
@@ -149,7 +183,10 @@ func (m *Member) saveStopRecord(peerNames []string, followedPosition *nodepb.Log
 	if err != nil {
 		return err
 	}
-	return atomicfile.ReplaceDurably(getStopRecordPath(m.config), atomicfile.WriteBytes(contents))
+	if err := atomicfile.ReplaceDurably(getStopRecordPath(m.config), atomicfile.WriteBytes(contents)); err != nil {
+		return err
+	}
+	return saveStopMarker(m.config, record.Token)
 }
 
 // hasLeaderAnswer is the body with which stopPath asks for another try.
