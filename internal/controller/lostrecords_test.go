@@ -3,6 +3,7 @@ package controller_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,7 +74,7 @@ func (c *cluster) confirmRecords(expected apiv1.RecordsState) {
 	c.t.Helper()
 	c.waitUntil("the records are confirmed", func() bool {
 		records := c.getRecords()
-		if records.State != expected {
+		if records.State != expected || records.ConfirmationCode == "" {
 			return false
 		}
 		require.Contains(c.t, records.Cause, "drainless cluster reconcile")
@@ -178,7 +179,8 @@ func TestRolledBackControllerIsDetectedAfterARestartOfEveryNode(t *testing.T) {
 		restarted.waitForLog(p, "start controller-0,")
 	}
 	intact.start()
-	restarted.confirmRecords(apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES) // The store nodes stay down.
+	restarted.connectEmptyStore("empty") // The others stay down.
+	restarted.confirmRecords(apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES)
 	require.Equal(t, []string{"first"}, restarted.listDiskNames())
 }
 
@@ -229,6 +231,19 @@ func TestRollbackWithinOneTermIsDetected(t *testing.T) {
 	require.ErrorContains(t, getError(backup.Save(c.ctx, c.client.GetBackupService(), backupPath+".new", false)), "rolled back")
 }
 
+// connectEmptyStore uses a fleet of its own, so it outlasts the other nodes.
+func (c *cluster) connectEmptyStore(name string) {
+	config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleStore, name), nil), Addresses: c.addresses}
+	fleet := simhost.NewFleet(simhost.Config{Seed: rand.Uint64(), Verifier: c.authority.Issue(pki.RoleOperator, "verifier").GrantVerifier()})
+	var workers sync.WaitGroup
+	c.t.Cleanup(workers.Wait)
+	workers.Go(func() { fleet.Run(c.ctx) })
+	fleet.Update(func(world *simhost.World) {
+		store := world.AddStore(name, "")
+		workers.Go(func() { _ = fleet.ConnectStore(c.ctx, config, store) })
+	})
+}
+
 func TestEmptyStoreHidesNoLostRecords(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1)
@@ -243,15 +258,9 @@ func TestEmptyStoreHidesNoLostRecords(t *testing.T) {
 	single.setMembers(single)
 	c.addresses = []string{single.address, knownAddress}
 	c.client = c.newClient()
-	var workers sync.WaitGroup
-	t.Cleanup(workers.Wait)
 	emptyNames := []string{"empty-0", "empty-1"}
 	for _, name := range emptyNames {
-		config := nodelink.Config{Transport: transport.New(c.authority.Issue(pki.RoleStore, name), nil), Addresses: c.addresses}
-		c.fleet.Update(func(world *simhost.World) {
-			store := world.AddStore(name, "")
-			workers.Go(func() { _ = c.fleet.ConnectStore(c.ctx, config, store) })
-		})
+		c.connectEmptyStore(name)
 	}
 	single.start()
 	c.waitForWitnesses(emptyNames...)

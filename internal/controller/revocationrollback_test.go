@@ -2,13 +2,11 @@ package controller_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestRevokedOperatorGetsNoConfirmationCodeAfterARollbackWithoutNodes(t *testing.T) {
@@ -33,10 +31,7 @@ func TestRevokedOperatorGetsNoConfirmationCodeAfterARollbackWithoutNodes(t *test
 		return restarted.getRecords().State == apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES
 	})
 	records, err := former.ReconcileCluster(testCtx, &apiv1.ReconcileClusterRequest{})
-	var violation error
-	if records.GetConfirmationCode() != "" {
-		require.NoError(t, err)
-		violation = errors.New("the revoked operator has the confirmation code")
-	}
-	knownissue.ExpectFailure(t, "revoked-operator-confirms-rolled-back-records", violation)
+	require.NoError(t, err)
+	require.Empty(t, records.ConfirmationCode)
+	require.Contains(t, records.Cause, "start one, even an empty one")
 }

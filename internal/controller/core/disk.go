@@ -22,6 +22,8 @@ type disk struct {
 	// vm is nil while the disk is detached.
 	vm     *vm
 	ledger *grants.Ledger
+	// fence is nil unless the disk waits for one to leave its VM.
+	fence *diskFence
 }
 
 func (c *Core) indexDisk(stored *segments.Disk) *disk {

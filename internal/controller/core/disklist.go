@@ -129,18 +129,26 @@ func (c *Core) DetachDisk(request *apiv1.DetachDiskRequest) (Query[*apiv1.Vm], e
 		if _, err := authorizeDiskChange(c, v); err != nil {
 			return err
 		}
-		if v.IsActive {
-			v.setPlugState(index, diskDetaching)
-		} else {
+		switch changingIndex := v.findChangingDisk(); {
+		case !v.IsActive && (!v.mayHaveUnfencedCopy() || !c.canFenceDisks(v)):
 			dropDisk(c, v, index)
+		case changingIndex >= 0 && changingIndex != index:
+			return apicall.NewStateError("disk %q of VM %q is still being detached", v.Spec.Disks[changingIndex].Name, v.Spec.Name)
+		default:
+			v.setPlugState(index, diskDetaching)
 		}
 		return nil
 	})
 	deadline := c.clock.Now().Add(detachTimeout)
 	return c.newVMQuery(vmID, true, func(v *vm) (bool, error) {
-		switch {
-		case v.findDiskByName(request.DiskName) < 0:
+		switch index := v.findDiskByName(request.DiskName); {
+		case index < 0:
 			return true, nil
+		case c.canFenceDisks(v) && v.disks[index].isDetaching():
+			if c.clock.IsDeadlineReached(deadline) {
+				return false, status.Errorf(codes.Aborted, "a host that was confirmed down may still write to disk %q, which leaves once it is fenced: %s; if it has no quorum, %s",
+					request.DiskName, v.disks[index].fence.describeWait(), grants.QuorumRemedy)
+			}
 		case !v.mayRun() && v.Start == nil && v.Stop == nil:
 			return false, status.Errorf(codes.Aborted, "VM %q is only presumed to have ended; disk %q leaves after its next start, or when the command is repeated after `vm stop %[1]s`", v.Spec.Name, request.DiskName)
 		case c.clock.IsDeadlineReached(deadline):
@@ -220,7 +228,7 @@ func dropDisk(c *Core, v *vm, index int) {
 // replaceDisks gives v a spec whose disks all have records, and belong to no other VM.
 func replaceDisks(c *Core, v *vm, spec *apiv1.VmSpec) {
 	for _, d := range v.disks {
-		d.vm = nil
+		d.vm, d.fence = nil, nil
 		c.config.Sink.Notify(Topic{DiskID: d.Id})
 	}
 	v.disks = nil
@@ -234,7 +242,7 @@ func replaceDisks(c *Core, v *vm, spec *apiv1.VmSpec) {
 }
 
 // finishDiskChange completes a change that the last copy of v has left open. A copy whose end is only presumed
-// may still write to a detaching disk, so that one stays until the next copy has fenced it.
+// may still write to a detaching disk, so that one stays until the next copy, or a store node, has fenced it.
 func finishDiskChange(c *Core, v *vm) {
 	index := v.findChangingDisk()
 	switch {
@@ -242,7 +250,7 @@ func finishDiskChange(c *Core, v *vm) {
 	case v.Spec.Disks[index].PlugState == diskAttaching:
 		v.setPlugState(index, diskPlugged)
 	case v.grants.IsStale() || c.findClaimant(v) != nil:
-	case !v.HasUnconfirmedCopy || v.Owner.GetGrantNumber() == v.LastGrantNumber && v.grants.HasOwnerReportedEnd():
+	case !v.mayHaveUnfencedCopy() || c.canFenceDisks(v) && c.ensureDiskFenced(v.disks[index]):
 		dropDisk(c, v, index)
 	}
 }

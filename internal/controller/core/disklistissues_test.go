@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -24,13 +25,23 @@ func TestDiskThatLeavesAfterAFalseConfirmationIsFenced(t *testing.T) {
 	c.ConfirmRunningHostDown(c.Hosts[0])
 	c.StopAndWait("vm")
 	detachDisk(c, "vm", "spare")
+	require.Greater(t, c.World.GetFenceGrantNumber(oldGrant.Disk), oldGrant.Number)
 	c.StartVM("vm", "host-1")
-	c.Sleep(time.Second)
-	var violation error
-	if c.World.GetFenceGrantNumber(oldGrant.Disk) <= oldGrant.Number {
-		violation = errors.New("the old boot can still write to the detached disk")
-	}
-	knownissue.ExpectFailure(t, "stopped-detach-is-not-fenced", violation)
+}
+
+func TestPendingDetachmentIsFencedOnceItsVMIsStoppedAndItsDiskHasAQuorum(t *testing.T) {
+	c := newClusterWithPendingDetachment(t)
+	diskID, grantNumber := vdisk.ID(c.GetDisk("spare").Id), c.GetVM("vm").GrantNumber
+	c.ConfirmRunningHostDown(c.Hosts[0])
+	c.Sleep(10 * time.Second)
+	require.Equal(t, grantNumber, c.World.GetFenceGrantNumber(diskID), "a VM that is only lost keeps its disks")
+	c.SwitchStores(c.Stores[:2], nil)
+	c.StopAndWait("vm")
+	coretest.RequireRefusal(c, (*core.Core).DetachDisk, &apiv1.DetachDiskRequest{Name: "vm", DiskName: "spare"}, codes.Aborted, "has no quorum")
+	c.RestartController(0)
+	c.SwitchStores(nil, c.Stores[:2])
+	c.WaitUntil("the disk has left", func() bool { return c.GetDisk("spare").VmName == "" })
+	require.Greater(t, c.World.GetFenceGrantNumber(diskID), grantNumber)
 }
 
 func TestBackupFromBeforeAnEarlierReleaseReplacedTheFirstDiskBootsNoSecondCopy(t *testing.T) {

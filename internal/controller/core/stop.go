@@ -158,6 +158,9 @@ func (c *Core) advanceStop(v *vm) {
 		c.queueUnrecordedUsers(disks)
 	}
 	v.edit().Stop, v.edit().IsLost, v.edit().Reason = nil, false, ""
+	if v.findChangingDisk() >= 0 {
+		c.vmQueue.Push(v) // Its fence has waited for the stop.
+	}
 	if request.DeleteDisks {
 		// After a restore, the store nodes may have reported a snapshot only since the request.
 		if err := c.checkDisksDeletable(v); err != nil {

@@ -12,7 +12,7 @@ import (
 	"drainless/internal/rpc/transport"
 )
 
-// Restored or disputed records may lack revocations, which only the store nodes keep across a reboot. So
+// Closed records may lack revocations, which only the store nodes keep across a reboot. So
 // nobody can confirm them until a store node has had the time to pass those on.
 const (
 	// revocationDelay covers a node's exchange with its controller, and that controller's with the leader.
@@ -29,9 +29,8 @@ const (
 func (s *Service) waitForNodeRevocations(ctx context.Context, l *Leader) (bool, error) {
 	for !s.hasNodeRevocations.Load() && l.closedStatus.StoreCount > 0 {
 		state, reportTime := l.GetRecordsState(), l.firstStoreReportTime.Load()
-		// Records that nothing disputes can be confirmed after the loss of every store node.
-		mayBeOld := state == apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION || state == apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES && reportTime != nil
-		if !mayBeOld {
+		// Only a witness can show that undisputed records were rolled back, so they may be old too.
+		if state != apiv1.RecordsState_RECORDS_STATE_AWAITING_CONFIRMATION && state != apiv1.RecordsState_RECORDS_STATE_AWAITING_WITNESSES {
 			break
 		}
 		switch {

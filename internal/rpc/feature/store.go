@@ -14,3 +14,6 @@ var Snapshots = Define("snapshots", pki.RoleStore, pki.RoleHost)
 
 // SnapshotManifests allows the manifests of snapshots on store nodes, and the records that wait for them.
 var SnapshotManifests = Define("snapshot-manifests", pki.RoleStore)
+
+// FenceTasks allows a store node's task that only fences a disk.
+var FenceTasks = Define("fence-tasks", pki.RoleStore)

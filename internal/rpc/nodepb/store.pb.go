@@ -995,6 +995,8 @@ type StartTask struct {
 	state protoimpl.MessageState  `protogen:"open.v1"`
 	Id    uint64                  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Disks []*v1.GrantDiskResponse `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
+	// Without any, the task only fences the disks.
+	//
 	// Types that are valid to be assigned to Work:
 	//
 	//	*StartTask_CutId
@@ -1778,6 +1780,7 @@ type StoreCommand struct {
 	//	*StoreCommand_StartTask
 	//	*StoreCommand_CancelTask
 	//	*StoreCommand_ExchangeManifests
+	//	*StoreCommand_ConfirmConfigurations
 	Body isStoreCommand_Body `protobuf_oneof:"body"`
 	// The leader's term. The node ends the stream at a lower one than it has had, unless that is zero.
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
@@ -1938,6 +1941,15 @@ func (x *StoreCommand) GetExchangeManifests() *ExchangeManifests {
 	return nil
 }
 
+func (x *StoreCommand) GetConfirmConfigurations() *ConfirmConfigurations {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_ConfirmConfigurations); ok {
+			return x.ConfirmConfigurations
+		}
+	}
+	return nil
+}
+
 func (x *StoreCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -2026,6 +2038,10 @@ type StoreCommand_ExchangeManifests struct {
 	ExchangeManifests *ExchangeManifests `protobuf:"bytes,63,opt,name=exchange_manifests,json=exchangeManifests,proto3,oneof"`
 }
 
+type StoreCommand_ConfirmConfigurations struct {
+	ConfirmConfigurations *ConfirmConfigurations `protobuf:"bytes,70,opt,name=confirm_configurations,json=confirmConfigurations,proto3,oneof"`
+}
+
 func (*StoreCommand_Admit) isStoreCommand_Body() {}
 
 func (*StoreCommand_Install) isStoreCommand_Body() {}
@@ -2050,6 +2066,8 @@ func (*StoreCommand_CancelTask) isStoreCommand_Body() {}
 
 func (*StoreCommand_ExchangeManifests) isStoreCommand_Body() {}
 
+func (*StoreCommand_ConfirmConfigurations) isStoreCommand_Body() {}
+
 // AdmitStore answers Hello.
 type AdmitStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2068,8 +2086,11 @@ type AdmitStore struct {
 	PreviousBootId uint64 `protobuf:"fixed64,30,opt,name=previous_boot_id,json=previousBootId,proto3" json:"previous_boot_id,omitempty"`
 	// For at least each disk of which the node has an unverified replica, or lacks one. It omits a grant_number of zero.
 	SupersededGrants []*SupersededGrants `protobuf:"bytes,40,rep,name=superseded_grants,json=supersededGrants,proto3" json:"superseded_grants,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The records were restored, and the node has restarted since their backup, so both may lack a configuration.
+	// The admission then replaces no absent voter until a ConfirmConfigurations.
+	MayLackConfigurations bool `protobuf:"varint,41,opt,name=may_lack_configurations,json=mayLackConfigurations,proto3" json:"may_lack_configurations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AdmitStore) Reset() {
@@ -2151,6 +2172,68 @@ func (x *AdmitStore) GetSupersededGrants() []*SupersededGrants {
 	return nil
 }
 
+func (x *AdmitStore) GetMayLackConfigurations() bool {
+	if x != nil {
+		return x.MayLackConfigurations
+	}
+	return false
+}
+
+// ConfirmConfigurations completes an admission with may_lack_configurations. It is repeated as unreported_stores shrinks.
+type ConfirmConfigurations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in AdmitStore, after the records have adopted the configurations of the connected nodes.
+	OutdatedSegments []*SegmentVersion `protobuf:"bytes,1,rep,name=outdated_segments,json=outdatedSegments,proto3" json:"outdated_segments,omitempty"`
+	// The nodes that have not reported since the restore, and that no operator has given up.
+	UnreportedStores []string `protobuf:"bytes,2,rep,name=unreported_stores,json=unreportedStores,proto3" json:"unreported_stores,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ConfirmConfigurations) Reset() {
+	*x = ConfirmConfigurations{}
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmConfigurations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmConfigurations) ProtoMessage() {}
+
+func (x *ConfirmConfigurations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmConfigurations.ProtoReflect.Descriptor instead.
+func (*ConfirmConfigurations) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ConfirmConfigurations) GetOutdatedSegments() []*SegmentVersion {
+	if x != nil {
+		return x.OutdatedSegments
+	}
+	return nil
+}
+
+func (x *ConfirmConfigurations) GetUnreportedStores() []string {
+	if x != nil {
+		return x.UnreportedStores
+	}
+	return nil
+}
+
 // SupersededGrants says that a later holder may have written to the disk, so no holder up to grant_number knows its last write.
 type SupersededGrants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2162,7 +2245,7 @@ type SupersededGrants struct {
 
 func (x *SupersededGrants) Reset() {
 	*x = SupersededGrants{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2257,7 @@ func (x *SupersededGrants) String() string {
 func (*SupersededGrants) ProtoMessage() {}
 
 func (x *SupersededGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2270,7 @@ func (x *SupersededGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersededGrants.ProtoReflect.Descriptor instead.
 func (*SupersededGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SupersededGrants) GetDiskId() uint64 {
@@ -2215,7 +2298,7 @@ type SegmentVersion struct {
 
 func (x *SegmentVersion) Reset() {
 	*x = SegmentVersion{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2310,7 @@ func (x *SegmentVersion) String() string {
 func (*SegmentVersion) ProtoMessage() {}
 
 func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2323,7 @@ func (x *SegmentVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentVersion.ProtoReflect.Descriptor instead.
 func (*SegmentVersion) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SegmentVersion) GetDiskId() uint64 {
@@ -2274,7 +2357,7 @@ type SearchFormerReplicas struct {
 
 func (x *SearchFormerReplicas) Reset() {
 	*x = SearchFormerReplicas{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2369,7 @@ func (x *SearchFormerReplicas) String() string {
 func (*SearchFormerReplicas) ProtoMessage() {}
 
 func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2382,7 @@ func (x *SearchFormerReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchFormerReplicas.ProtoReflect.Descriptor instead.
 func (*SearchFormerReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SearchFormerReplicas) GetSets() []*FormerReplicaSet {
@@ -2323,7 +2406,7 @@ type FormerReplicaSet struct {
 
 func (x *FormerReplicaSet) Reset() {
 	*x = FormerReplicaSet{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2418,7 @@ func (x *FormerReplicaSet) String() string {
 func (*FormerReplicaSet) ProtoMessage() {}
 
 func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2431,7 @@ func (x *FormerReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplicaSet.ProtoReflect.Descriptor instead.
 func (*FormerReplicaSet) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{23}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FormerReplicaSet) GetDiskId() uint64 {
@@ -2399,7 +2482,7 @@ type FormerReplica struct {
 
 func (x *FormerReplica) Reset() {
 	*x = FormerReplica{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2494,7 @@ func (x *FormerReplica) String() string {
 func (*FormerReplica) ProtoMessage() {}
 
 func (x *FormerReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2507,7 @@ func (x *FormerReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerReplica.ProtoReflect.Descriptor instead.
 func (*FormerReplica) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{24}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FormerReplica) GetStore() string {
@@ -2460,7 +2543,7 @@ type InstallSegments struct {
 
 func (x *InstallSegments) Reset() {
 	*x = InstallSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2555,7 @@ func (x *InstallSegments) String() string {
 func (*InstallSegments) ProtoMessage() {}
 
 func (x *InstallSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2568,7 @@ func (x *InstallSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallSegments.ProtoReflect.Descriptor instead.
 func (*InstallSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{25}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InstallSegments) GetSegments() [][]byte {
@@ -2504,7 +2587,7 @@ type DeleteDisks struct {
 
 func (x *DeleteDisks) Reset() {
 	*x = DeleteDisks{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2599,7 @@ func (x *DeleteDisks) String() string {
 func (*DeleteDisks) ProtoMessage() {}
 
 func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2612,7 @@ func (x *DeleteDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDisks.ProtoReflect.Descriptor instead.
 func (*DeleteDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{26}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeleteDisks) GetDiskIds() []uint64 {
@@ -2550,7 +2633,7 @@ type RefuseStore struct {
 
 func (x *RefuseStore) Reset() {
 	*x = RefuseStore{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2645,7 @@ func (x *RefuseStore) String() string {
 func (*RefuseStore) ProtoMessage() {}
 
 func (x *RefuseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2658,7 @@ func (x *RefuseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseStore.ProtoReflect.Descriptor instead.
 func (*RefuseStore) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{27}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RefuseStore) GetReason() string {
@@ -2596,7 +2679,7 @@ type ProposeSuccessors struct {
 
 func (x *ProposeSuccessors) Reset() {
 	*x = ProposeSuccessors{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2691,7 @@ func (x *ProposeSuccessors) String() string {
 func (*ProposeSuccessors) ProtoMessage() {}
 
 func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2704,7 @@ func (x *ProposeSuccessors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeSuccessors.ProtoReflect.Descriptor instead.
 func (*ProposeSuccessors) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{28}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProposeSuccessors) GetProposals() []*SuccessorProposal {
@@ -2645,7 +2728,7 @@ type SuccessorProposal struct {
 
 func (x *SuccessorProposal) Reset() {
 	*x = SuccessorProposal{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2740,7 @@ func (x *SuccessorProposal) String() string {
 func (*SuccessorProposal) ProtoMessage() {}
 
 func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2753,7 @@ func (x *SuccessorProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorProposal.ProtoReflect.Descriptor instead.
 func (*SuccessorProposal) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{29}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SuccessorProposal) GetConfiguration() []byte {
@@ -2704,7 +2787,7 @@ type ReleaseOwners struct {
 
 func (x *ReleaseOwners) Reset() {
 	*x = ReleaseOwners{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2799,7 @@ func (x *ReleaseOwners) String() string {
 func (*ReleaseOwners) ProtoMessage() {}
 
 func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2812,7 @@ func (x *ReleaseOwners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOwners.ProtoReflect.Descriptor instead.
 func (*ReleaseOwners) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{30}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReleaseOwners) GetReleases() []*OwnerRelease {
@@ -2758,7 +2841,7 @@ type OwnerRelease struct {
 
 func (x *OwnerRelease) Reset() {
 	*x = OwnerRelease{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2853,7 @@ func (x *OwnerRelease) String() string {
 func (*OwnerRelease) ProtoMessage() {}
 
 func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2866,7 @@ func (x *OwnerRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerRelease.ProtoReflect.Descriptor instead.
 func (*OwnerRelease) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{31}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OwnerRelease) GetDiskId() uint64 {
@@ -2840,7 +2923,7 @@ type WitnessedPosition struct {
 
 func (x *WitnessedPosition) Reset() {
 	*x = WitnessedPosition{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2935,7 @@ func (x *WitnessedPosition) String() string {
 func (*WitnessedPosition) ProtoMessage() {}
 
 func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2948,7 @@ func (x *WitnessedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessedPosition.ProtoReflect.Descriptor instead.
 func (*WitnessedPosition) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{32}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WitnessedPosition) GetIncarnation() uint64 {
@@ -2903,7 +2986,7 @@ type DescribeSegments struct {
 
 func (x *DescribeSegments) Reset() {
 	*x = DescribeSegments{}
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[33]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +2998,7 @@ func (x *DescribeSegments) String() string {
 func (*DescribeSegments) ProtoMessage() {}
 
 func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[33]
+	mi := &file_internal_rpc_nodepb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3011,7 @@ func (x *DescribeSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSegments.ProtoReflect.Descriptor instead.
 func (*DescribeSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{33}
+	return file_internal_rpc_nodepb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DescribeSegments) GetDiskId() uint64 {
@@ -3119,7 +3202,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xf6\a\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xd4\b\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -3134,14 +3217,15 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"start_task\x18= \x01(\v2\x17.drainless.v1.StartTaskH\x00R\tstartTask\x12!\n" +
 	"\vcancel_task\x18> \x01(\x06H\x00R\n" +
 	"cancelTask\x12P\n" +
-	"\x12exchange_manifests\x18? \x01(\v2\x1f.drainless.v1.ExchangeManifestsH\x00R\x11exchangeManifests\x12\x12\n" +
+	"\x12exchange_manifests\x18? \x01(\v2\x1f.drainless.v1.ExchangeManifestsH\x00R\x11exchangeManifests\x12\\\n" +
+	"\x16confirm_configurations\x18F \x01(\v2#.drainless.v1.ConfirmConfigurationsH\x00R\x15confirmConfigurations\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12C\n" +
 	"\x10position_to_save\x183 \x01(\v2\x19.drainless.v1.LogPositionR\x0epositionToSave\x12+\n" +
 	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigest\x12\x1f\n" +
 	"\vprobed_host\x18Z \x01(\tR\n" +
 	"probedHostB\x06\n" +
-	"\x04body\"\x8b\x03\n" +
+	"\x04body\"\xc3\x03\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
 	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12.\n" +
@@ -3151,7 +3235,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\bR\x15canListFormerReplicas\x12I\n" +
 	"\x11outdated_segments\x18\x15 \x03(\v2\x1c.drainless.v1.SegmentVersionR\x10outdatedSegments\x12(\n" +
 	"\x10previous_boot_id\x18\x1e \x01(\x06R\x0epreviousBootId\x12K\n" +
-	"\x11superseded_grants\x18( \x03(\v2\x1e.drainless.v1.SupersededGrantsR\x10supersededGrants\"N\n" +
+	"\x11superseded_grants\x18( \x03(\v2\x1e.drainless.v1.SupersededGrantsR\x10supersededGrants\x126\n" +
+	"\x17may_lack_configurations\x18) \x01(\bR\x15mayLackConfigurations\"\x8f\x01\n" +
+	"\x15ConfirmConfigurations\x12I\n" +
+	"\x11outdated_segments\x18\x01 \x03(\v2\x1c.drainless.v1.SegmentVersionR\x10outdatedSegments\x12+\n" +
+	"\x11unreported_stores\x18\x02 \x03(\tR\x10unreportedStores\"N\n" +
 	"\x10SupersededGrants\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12!\n" +
 	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\"t\n" +
@@ -3216,55 +3304,56 @@ func file_internal_rpc_nodepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_store_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_rpc_nodepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_rpc_nodepb_store_proto_goTypes = []any{
-	(*StoreMessage)(nil),         // 0: drainless.v1.StoreMessage
-	(*StorePosition)(nil),        // 1: drainless.v1.StorePosition
-	(*StoreHello)(nil),           // 2: drainless.v1.StoreHello
-	(*StoreBoot)(nil),            // 3: drainless.v1.StoreBoot
-	(*StoreHeartbeat)(nil),       // 4: drainless.v1.StoreHeartbeat
-	(*HostContact)(nil),          // 5: drainless.v1.HostContact
-	(*SnapshotReport)(nil),       // 6: drainless.v1.SnapshotReport
-	(*SnapshotSpace)(nil),        // 7: drainless.v1.SnapshotSpace
-	(*SnapshotManifest)(nil),     // 8: drainless.v1.SnapshotManifest
-	(*ManifestDisk)(nil),         // 9: drainless.v1.ManifestDisk
-	(*ExchangeManifests)(nil),    // 10: drainless.v1.ExchangeManifests
-	(*StartTask)(nil),            // 11: drainless.v1.StartTask
-	(*SnapshotCopy)(nil),         // 12: drainless.v1.SnapshotCopy
-	(*TaskReport)(nil),           // 13: drainless.v1.TaskReport
-	(*DeleteSnapshots)(nil),      // 14: drainless.v1.DeleteSnapshots
-	(*SegmentReport)(nil),        // 15: drainless.v1.SegmentReport
-	(*SegmentDescription)(nil),   // 16: drainless.v1.SegmentDescription
-	(*KnownGrant)(nil),           // 17: drainless.v1.KnownGrant
-	(*StoreCommand)(nil),         // 18: drainless.v1.StoreCommand
-	(*AdmitStore)(nil),           // 19: drainless.v1.AdmitStore
-	(*SupersededGrants)(nil),     // 20: drainless.v1.SupersededGrants
-	(*SegmentVersion)(nil),       // 21: drainless.v1.SegmentVersion
-	(*SearchFormerReplicas)(nil), // 22: drainless.v1.SearchFormerReplicas
-	(*FormerReplicaSet)(nil),     // 23: drainless.v1.FormerReplicaSet
-	(*FormerReplica)(nil),        // 24: drainless.v1.FormerReplica
-	(*InstallSegments)(nil),      // 25: drainless.v1.InstallSegments
-	(*DeleteDisks)(nil),          // 26: drainless.v1.DeleteDisks
-	(*RefuseStore)(nil),          // 27: drainless.v1.RefuseStore
-	(*ProposeSuccessors)(nil),    // 28: drainless.v1.ProposeSuccessors
-	(*SuccessorProposal)(nil),    // 29: drainless.v1.SuccessorProposal
-	(*ReleaseOwners)(nil),        // 30: drainless.v1.ReleaseOwners
-	(*OwnerRelease)(nil),         // 31: drainless.v1.OwnerRelease
-	(*WitnessedPosition)(nil),    // 32: drainless.v1.WitnessedPosition
-	(*DescribeSegments)(nil),     // 33: drainless.v1.DescribeSegments
-	(*LogPosition)(nil),          // 34: drainless.v1.LogPosition
-	(*Origin)(nil),               // 35: drainless.v1.Origin
-	(*v1.GrantDiskResponse)(nil), // 36: drainless.v1.GrantDiskResponse
+	(*StoreMessage)(nil),          // 0: drainless.v1.StoreMessage
+	(*StorePosition)(nil),         // 1: drainless.v1.StorePosition
+	(*StoreHello)(nil),            // 2: drainless.v1.StoreHello
+	(*StoreBoot)(nil),             // 3: drainless.v1.StoreBoot
+	(*StoreHeartbeat)(nil),        // 4: drainless.v1.StoreHeartbeat
+	(*HostContact)(nil),           // 5: drainless.v1.HostContact
+	(*SnapshotReport)(nil),        // 6: drainless.v1.SnapshotReport
+	(*SnapshotSpace)(nil),         // 7: drainless.v1.SnapshotSpace
+	(*SnapshotManifest)(nil),      // 8: drainless.v1.SnapshotManifest
+	(*ManifestDisk)(nil),          // 9: drainless.v1.ManifestDisk
+	(*ExchangeManifests)(nil),     // 10: drainless.v1.ExchangeManifests
+	(*StartTask)(nil),             // 11: drainless.v1.StartTask
+	(*SnapshotCopy)(nil),          // 12: drainless.v1.SnapshotCopy
+	(*TaskReport)(nil),            // 13: drainless.v1.TaskReport
+	(*DeleteSnapshots)(nil),       // 14: drainless.v1.DeleteSnapshots
+	(*SegmentReport)(nil),         // 15: drainless.v1.SegmentReport
+	(*SegmentDescription)(nil),    // 16: drainless.v1.SegmentDescription
+	(*KnownGrant)(nil),            // 17: drainless.v1.KnownGrant
+	(*StoreCommand)(nil),          // 18: drainless.v1.StoreCommand
+	(*AdmitStore)(nil),            // 19: drainless.v1.AdmitStore
+	(*ConfirmConfigurations)(nil), // 20: drainless.v1.ConfirmConfigurations
+	(*SupersededGrants)(nil),      // 21: drainless.v1.SupersededGrants
+	(*SegmentVersion)(nil),        // 22: drainless.v1.SegmentVersion
+	(*SearchFormerReplicas)(nil),  // 23: drainless.v1.SearchFormerReplicas
+	(*FormerReplicaSet)(nil),      // 24: drainless.v1.FormerReplicaSet
+	(*FormerReplica)(nil),         // 25: drainless.v1.FormerReplica
+	(*InstallSegments)(nil),       // 26: drainless.v1.InstallSegments
+	(*DeleteDisks)(nil),           // 27: drainless.v1.DeleteDisks
+	(*RefuseStore)(nil),           // 28: drainless.v1.RefuseStore
+	(*ProposeSuccessors)(nil),     // 29: drainless.v1.ProposeSuccessors
+	(*SuccessorProposal)(nil),     // 30: drainless.v1.SuccessorProposal
+	(*ReleaseOwners)(nil),         // 31: drainless.v1.ReleaseOwners
+	(*OwnerRelease)(nil),          // 32: drainless.v1.OwnerRelease
+	(*WitnessedPosition)(nil),     // 33: drainless.v1.WitnessedPosition
+	(*DescribeSegments)(nil),      // 34: drainless.v1.DescribeSegments
+	(*LogPosition)(nil),           // 35: drainless.v1.LogPosition
+	(*Origin)(nil),                // 36: drainless.v1.Origin
+	(*v1.GrantDiskResponse)(nil),  // 37: drainless.v1.GrantDiskResponse
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
 	4,  // 1: drainless.v1.StoreMessage.heartbeat:type_name -> drainless.v1.StoreHeartbeat
-	34, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
+	35, // 2: drainless.v1.StoreMessage.saved_position:type_name -> drainless.v1.LogPosition
 	1,  // 3: drainless.v1.StoreHello.position:type_name -> drainless.v1.StorePosition
 	1,  // 4: drainless.v1.StoreHello.recovered_position:type_name -> drainless.v1.StorePosition
 	15, // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 6: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
-	35, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
+	36, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
 	1,  // 8: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
 	15, // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
 	6,  // 10: drainless.v1.StoreHeartbeat.snapshots:type_name -> drainless.v1.SnapshotReport
@@ -3274,38 +3363,40 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	8,  // 14: drainless.v1.SnapshotReport.manifests:type_name -> drainless.v1.SnapshotManifest
 	9,  // 15: drainless.v1.SnapshotManifest.disks:type_name -> drainless.v1.ManifestDisk
 	8,  // 16: drainless.v1.ExchangeManifests.manifests:type_name -> drainless.v1.SnapshotManifest
-	36, // 17: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
+	37, // 17: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
 	12, // 18: drainless.v1.StartTask.copy:type_name -> drainless.v1.SnapshotCopy
 	16, // 19: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
 	17, // 20: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
 	19, // 21: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	25, // 22: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	26, // 23: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	27, // 24: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	28, // 25: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	30, // 26: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	33, // 27: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	22, // 28: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	26, // 22: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	27, // 23: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	28, // 24: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	29, // 25: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	31, // 26: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	34, // 27: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	23, // 28: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
 	14, // 29: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
 	11, // 30: drainless.v1.StoreCommand.start_task:type_name -> drainless.v1.StartTask
 	10, // 31: drainless.v1.StoreCommand.exchange_manifests:type_name -> drainless.v1.ExchangeManifests
-	34, // 32: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
-	34, // 33: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
-	21, // 34: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
-	20, // 35: drainless.v1.AdmitStore.superseded_grants:type_name -> drainless.v1.SupersededGrants
-	23, // 36: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	24, // 37: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	29, // 38: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	31, // 39: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	32, // 40: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	32, // 41: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	0,  // 42: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	18, // 43: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	43, // [43:44] is the sub-list for method output_type
-	42, // [42:43] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	20, // 32: drainless.v1.StoreCommand.confirm_configurations:type_name -> drainless.v1.ConfirmConfigurations
+	35, // 33: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	35, // 34: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
+	22, // 35: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	21, // 36: drainless.v1.AdmitStore.superseded_grants:type_name -> drainless.v1.SupersededGrants
+	22, // 37: drainless.v1.ConfirmConfigurations.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	24, // 38: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	25, // 39: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	30, // 40: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	32, // 41: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	33, // 42: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	33, // 43: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	0,  // 44: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	18, // 45: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	45, // [45:46] is the sub-list for method output_type
+	44, // [44:45] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -3338,6 +3429,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreCommand_StartTask)(nil),
 		(*StoreCommand_CancelTask)(nil),
 		(*StoreCommand_ExchangeManifests)(nil),
+		(*StoreCommand_ConfirmConfigurations)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3345,7 +3437,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_store_proto_rawDesc), len(file_internal_rpc_nodepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -60,6 +60,8 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 	case *nodepb.StoreCommand_Admit:
 		n.witness.applyAdmission(s.incarnation, body.Admit)
 		s.snapshots.resetReports(n)
+	case *nodepb.StoreCommand_ConfirmConfigurations:
+		n.witness.confirmConfigurations(body.ConfirmConfigurations)
 	case *nodepb.StoreCommand_SearchFormerReplicas:
 		for _, set := range body.SearchFormerReplicas.GetSets() {
 			n.setFormerReplicas(set)

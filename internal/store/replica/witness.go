@@ -52,6 +52,9 @@ type witness struct {
 	isAdmitted           bool
 	// requiredVersions has the AdmitStore.OutdatedSegments of the first admission, and is nil before it.
 	requiredVersions map[engine.SegmentKey]uint32
+	// isAdmissionIncomplete is AdmitStore.MayLackConfigurations of that admission, until a nodepb.ConfirmConfigurations sets unreportedStores.
+	isAdmissionIncomplete bool
+	unreportedStores      []string
 	// supersededGrants has the nodepb.SupersededGrants of that admission, which cover every write before this boot.
 	supersededGrants  map[vdisk.ID]uint32
 	confirmedPeers    map[string]bool
@@ -199,12 +202,35 @@ func (w *witness) applyAdmission(incarnation uint64, admission *nodepb.AdmitStor
 			for _, superseded := range admission.GetSupersededGrants() {
 				w.supersededGrants[vdisk.ID(superseded.GetDiskId())] = superseded.GetGrantNumber()
 			}
-			for _, outdated := range admission.GetOutdatedSegments() {
-				w.requiredVersions[engine.SegmentKey{Disk: vdisk.ID(outdated.GetDiskId()), Index: outdated.GetIndex()}] = outdated.GetConfigurationVersion()
-			}
+			w.requireVersions(admission.GetOutdatedSegments())
+			w.isAdmissionIncomplete = admission.GetMayLackConfigurations()
+		} else if !admission.GetMayLackConfigurations() {
+			w.confirmConfigurationsLocked(&nodepb.ConfirmConfigurations{OutdatedSegments: admission.GetOutdatedSegments()})
 		}
 		w.isAdmitted = true
 		w.node.succession.recordAdmission(admission.GetPreviousBootId())
+	}
+}
+
+// requireVersions requires the mutex.
+func (w *witness) requireVersions(outdatedSegments []*nodepb.SegmentVersion) {
+	for _, outdated := range outdatedSegments {
+		key := engine.SegmentKey{Disk: vdisk.ID(outdated.GetDiskId()), Index: outdated.GetIndex()}
+		w.requiredVersions[key] = max(w.requiredVersions[key], outdated.GetConfigurationVersion())
+	}
+}
+
+// confirmConfigurations does nothing once the admission replaces every absent voter.
+func (w *witness) confirmConfigurations(confirmation *nodepb.ConfirmConfigurations) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.confirmConfigurationsLocked(confirmation)
+}
+
+func (w *witness) confirmConfigurationsLocked(confirmation *nodepb.ConfirmConfigurations) {
+	if w.isAdmissionIncomplete || len(w.unreportedStores) > 0 {
+		w.requireVersions(confirmation.GetOutdatedSegments())
+		w.isAdmissionIncomplete, w.unreportedStores = false, confirmation.GetUnreportedStores()
 	}
 }
 
@@ -246,6 +272,7 @@ func (w *witness) setReport(message *wire.Message, position wire.Position) {
 // Every peer must have confirmed the boot, and be among answeredPeers, since a newer
 // configuration may name another witness. After the grace period, both other voters or the controller
 // suffice. One voter does not: it may have missed a move whose copy this node served before a rollback.
+// Restored records may have missed it too, so they replace only a voter that has reported to them.
 func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig, answeredPeers []string) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -255,7 +282,11 @@ func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig, answeredPeers []s
 	if w.isNewIncarnation || !slices.ContainsFunc(config.ListMembers(), isAwaited) {
 		return true
 	}
-	hasWitness := w.requiredVersions != nil && config.Version >= w.requiredVersions[getConfigKey(config)] || !slices.ContainsFunc(config.Members[:], isAwaited)
+	mayKnowMove := func(member vdisk.Member) bool {
+		return isAwaited(member) && (w.isAdmissionIncomplete || slices.Contains(w.unreportedStores, member.Node))
+	}
+	isVersionConfirmed := w.requiredVersions != nil && config.Version >= w.requiredVersions[getConfigKey(config)] && !slices.ContainsFunc(config.Members[:], mayKnowMove)
+	hasWitness := isVersionConfirmed || !slices.ContainsFunc(config.Members[:], isAwaited)
 	return hasWitness && w.node.config.Now() >= w.bootTime+confirmationGrace
 }
 

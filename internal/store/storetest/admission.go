@@ -49,6 +49,12 @@ func (n *Node) ReleaseOwner(release *nodepb.OwnerRelease) {
 	n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_ReleaseOwners{ReleaseOwners: &nodepb.ReleaseOwners{Releases: []*nodepb.OwnerRelease{release}}}})
 }
 
+// ConfirmConfigurations completes the admission by an authority with IsRestored.
+func (n *Node) ConfirmConfigurations(unreportedStores ...string) {
+	confirmation := &nodepb.ConfirmConfigurations{UnreportedStores: unreportedStores}
+	n.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_ConfirmConfigurations{ConfirmConfigurations: confirmation}})
+}
+
 // TakeReports returns the reports of the node's next heartbeat.
 func (n *Node) TakeReports() []*nodepb.SegmentReport {
 	heartbeat, err := n.session.CreateHeartbeat()
@@ -61,7 +67,7 @@ func (n *Node) TakeReports() []*nodepb.SegmentReport {
 }
 
 func (n *Node) applyAdmission(isRolledBack bool) {
-	admit := &nodepb.AdmitStore{IsRolledBack: isRolledBack, PreviousBootId: n.admittedBoot}
+	admit := &nodepb.AdmitStore{IsRolledBack: isRolledBack, PreviousBootId: n.admittedBoot, MayLackConfigurations: n.cluster.Authority.IsRestored}
 	for _, d := range n.cluster.Authority.disks {
 		for index, config := range d.Configs {
 			if config.Version > max(1, n.GetReport(d.GetKey(index)).ConfigVersion) {

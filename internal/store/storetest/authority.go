@@ -19,6 +19,8 @@ const reconcileDelay = 10 * time.Millisecond
 type Authority struct {
 	// IsPromotionPaused keeps joint configurations joint.
 	IsPromotionPaused bool
+	// IsRestored sets nodepb.AdmitStore.MayLackConfigurations.
+	IsRestored bool
 
 	abandonedIncarnations []uint64
 	ignoresHeartbeats     bool

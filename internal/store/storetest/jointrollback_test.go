@@ -1,7 +1,6 @@
 package storetest_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/knownissue"
 )
 
 // TestWriteSurvivesASourceThatForgetsItsMove rolls a source back to before a joint configuration that neither
@@ -20,11 +18,25 @@ func TestWriteSurvivesASourceThatForgetsItsMove(t *testing.T) {
 }
 
 func TestWriteSurvivesASourceAndAControllerThatForgetAMove(t *testing.T) {
-	var violation error
-	if values := runSourceThatForgetsItsMove(t, true, true); values[0] != 2 {
-		violation = fmt.Errorf("a quorum returns %v, expected the completed write of 2", values)
-	}
-	knownissue.ExpectFailure(t, "restored-controller-confirms-forgetful-source", violation)
+	require.Equal(t, []value{2}, runSourceThatForgetsItsMove(t, true, true))
+}
+
+func TestRestoredControllerReplacesOnlyAVoterThatItDoesNotAwait(t *testing.T) {
+	f := newMoveFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.Network.Isolate("store-0")
+	f.Authority.IsRestored = true
+	f.Nodes[1].Crash()
+	f.Nodes[1].Start()
+	write := f.submit(o, newWrite(0, 1, 2))
+	f.RunFor(10 * time.Second)
+	require.False(t, f.finished[write])
+	f.Nodes[1].ConfirmConfigurations("store-0", "store-3")
+	f.RunFor(10 * time.Second)
+	require.False(t, f.finished[write])
+	f.Nodes[1].ConfirmConfigurations("store-3")
+	f.waitFor(write)
 }
 
 // runSourceThatForgetsItsMove returns the read of the written block. With isRestored, the admission lacks the joint configuration.
@@ -51,9 +63,11 @@ func runSourceThatForgetsItsMove(t *testing.T, isAdmitted, isRestored bool) []va
 	f.Authority.SetDown(!isAdmitted)
 	jointConfig := f.disk.Configs[0]
 	if isRestored {
-		f.disk.Configs[0] = initialConfig
+		f.disk.Configs[0], f.Authority.IsRestored = initialConfig, true
 	}
-	f.Nodes[1].Start()
+	if f.Nodes[1].Start(); isRestored {
+		f.Nodes[1].ConfirmConfigurations("store-0", "store-3")
+	}
 	f.Authority.SetDown(true)
 	f.disk.Configs[0] = jointConfig
 	write := f.submit(o, newWrite(0, 1, 2))

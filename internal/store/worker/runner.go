@@ -1,4 +1,4 @@
-// Package worker runs the controller's tasks on a store node: the cut of disks that no VM uses,
+// Package worker runs the controller's tasks on a store node: the fence or the cut of disks that no VM uses,
 // and the copy of a snapshot. A task is a store client with a grant, like an import.
 package worker
 
@@ -135,6 +135,8 @@ func (t *task) run(ctx context.Context, poolConfig pool.Config, start *nodepb.St
 		}
 	}
 	switch request := start.GetCopy(); {
+	case start.Work == nil:
+		return nil // Attach has fenced the disks.
 	case start.GetCutId() != 0:
 		return image.CutDisks(ctx, vdisk.SnapshotID(start.GetCutId()), disks)
 	case request != nil && len(disks) == 1:

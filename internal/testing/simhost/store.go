@@ -52,6 +52,9 @@ type Store struct {
 	Refusal string
 	// Task is the last one that it has got. It makes no progress without ReportTask.
 	Task *nodepb.StartTask
+	// AwaitsConfirmation and UnreportedStores are what its last admission, and any ConfirmConfigurations after that, have said.
+	AwaitsConfirmation bool
+	UnreportedStores   []string
 	// IgnoresManifests keeps it from saving the manifest of any snapshot.
 	IgnoresManifests bool
 
@@ -169,7 +172,23 @@ func (s *Store) SendHeartbeat(reports ...*nodepb.SegmentReport) {
 // ReportTask sends report for s.Task.
 func (s *Store) ReportTask(report *nodepb.TaskReport) {
 	s.takeTaskCut(report)
-	report.Id, s.Health.Tasks = s.Task.Id, []*nodepb.TaskReport{report}
+	report.Id = s.Task.Id
+	s.sendTaskReport(report)
+}
+
+// fenceDisks completes a task without work. It reports no store states, so the grants end at their timeout.
+func (s *Store) fenceDisks(task *nodepb.StartTask) {
+	report := &nodepb.TaskReport{Id: task.Id, HasEnded: true}
+	for _, response := range task.Disks {
+		if grant, err := vdisk.VerifyToken[vdisk.Grant](s.world.config.Verifier, response.Grant); err != nil || !s.world.TryFenceDisk(grant, 1) {
+			report.Error = "the replicas have refused the grant"
+		}
+	}
+	s.sendTaskReport(report)
+}
+
+func (s *Store) sendTaskReport(report *nodepb.TaskReport) {
+	s.Health.Tasks = []*nodepb.TaskReport{report}
 	s.SendHeartbeat()
 	s.Health.Tasks = nil
 }
@@ -187,7 +206,14 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 		s.Refusal, s.link = refusal.Reason, nil
 		link.OnClose()
 	}
-	s.Task = cmp.Or(command.GetStartTask(), s.Task)
+	if confirmation := command.GetConfirmConfigurations(); confirmation != nil || command.GetAdmit() != nil {
+		s.AwaitsConfirmation, s.UnreportedStores = command.GetAdmit().GetMayLackConfigurations(), confirmation.GetUnreportedStores()
+	}
+	if task := command.GetStartTask(); task != nil && task.Work == nil {
+		s.fenceDisks(task)
+	} else if task != nil {
+		s.Task = task
+	}
 	reports := s.describeSegments(command.GetDescribe())
 	for _, proposal := range command.GetPropose().GetProposals() {
 		if report := s.answerProposal(proposal); report != nil {

@@ -6,6 +6,6 @@
 
 **Fix.** Restored or disputed records have no confirmation code until a store node has been connected for 1.5 s, and the caller is checked again after that wait. Hosts do not count, since a reboot empties their lists.
 
-**Cost.** `cluster reconcile` waits up to 1.5 s once per process, and needs one store node. The wait is a time, not a proof: a slower exchange, or only an empty store node, leaves the gap. So does an undetected rollback while every store node is down: the first version withheld the code there too, which broke the documented way on from the loss of all witnesses.
+**Cost.** `cluster reconcile` waits up to 1.5 s once per process, and needs one store node. The wait is a time, not a proof: a slower exchange, or only an empty store node, leaves the gap. An undetected rollback while every store node is down has [its own entry](revoked-operator-confirms-rolled-back-records.md).
 
 **Test.** `TestOperatorWhoWasRevokedAfterTheBackupGetsNoConfirmationCode`.

@@ -1,13 +1,6 @@
-# Four faults of the store after a restore remain open
+# Three faults of the store after a restore remain open
 
 **Found by** the authors and testers (models) of earlier releases, as known limits. Each design below was rejected by reading, and none was built.
-
-## `restored-controller-confirms-forgetful-source` (K19)
-
-A source is rolled back past a joint version, restored records lack that version, and its other members are unreachable. The admission then confirms the source's boot, and a completed write is lost.
-The leader's inputs equal those of a node that has merely restarted since the backup, beside a dead voter. So any fix makes that case wait for `store abandon`. Listing each such segment as outdated in the admission would do that, but a node keeps its first admission for its whole boot, so nothing would end the wait. It needs a new order that ends it, and a message that names the absent voter.
-
-**Test.** `TestWriteSurvivesASourceAndAControllerThatForgetAMove` is expected to fail.
 
 ## `second-restore-reuses-generation` (K21)
 

@@ -26,6 +26,7 @@ type Store struct {
 	writes *writes.Group
 	storeHealth
 	rebalanceState
+	configurationWait
 	cellKey cells.Key
 	// foreignSegments are to move to the cells of their VMs.
 	foreignSegments []segmentID
@@ -121,7 +122,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	s, _ := m.stores.Get(name)
 	remembered := s.findIncarnation(hello.Position.GetIncarnation())
 	result := classifyHello(s, remembered, hello)
-	reports := m.filterReports(s, hello)
+	reports, mayLackConfigurations := m.filterReports(s, hello), s.mayLackConfigurations(hello)
 	switch cause := m.findRefusalCause(name, hello, result); {
 	case cause != "":
 		m.refuseStore(name, session, cause)
@@ -135,7 +136,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	case result != admissionCurrent && s.IsConnected():
 		return
 	case result != admissionUndecided:
-		admission := &nodepb.AdmitStore{PreviousBootId: s.getLastAdmittedBoot()}
+		admission := &nodepb.AdmitStore{PreviousBootId: s.getLastAdmittedBoot(), MayLackConfigurations: mayLackConfigurations}
 		m.describeMissedChanges(admission, s, reports)
 		m.sendAdmission(session, admission)
 	}
@@ -145,6 +146,7 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 	position := proto.CloneOf(hello.Position)
 	position.BootId, position.LogPosition = getBootID(hello), max(position.LogPosition, remembered.GetPosition().GetLogPosition())
 	s.checkRestoredBoot(position)
+	s.configurationWait = configurationWait{awaitsConfirmation: mayLackConfigurations}
 	m.setIncarnation(s, position, hello.RecoveredPosition)
 	s.edit().MachineId = hello.MachineId
 	s.edit().Address, s.edit().FailureDomain, s.edit().Features, s.edit().Origin = hello.Address, hello.FailureDomain, hello.Features, hello.Origin
@@ -240,6 +242,7 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 	m.endUnwitnessedBoot(s)
 	m.checkEmptiedStore(s)
 	m.checkMissedRecovery(s)
+	m.confirmConfigurations(s)
 	m.config.EndWrite()
 }
 
