@@ -143,7 +143,7 @@ func (c *Core) ensureDeletedCopyEnds(placeholder *vm, h *host) bool {
 		if specs, assignments := reply.Assignment.GetSpec().GetDisks(), reply.Assignment.GetDisks(); len(specs) > 0 && len(assignments) > 0 {
 			firstID := specs[0].Id
 			first := c.disks[firstID]
-			mayBeLater := first != nil && first.ledger.GetRecordedNumber() < report.GrantNumber || first == nil && c.tombstones.Get(firstID).GetIsWithdrawn()
+			mayBeLater := first != nil && first.ledger.GetRecordedNumber() < report.GrantNumber || first == nil && c.mayBeRevived(firstID)
 			if mayBeLater && c.isGrantOfCopy(assignments[0].Grant, firstID, h, report) {
 				return false
 			}
@@ -152,6 +152,15 @@ func (c *Core) ensureDeletedCopyEnds(placeholder *vm, h *host) bool {
 	placeholder.calls.EnsureRevocation(&h.link, report.GrantNumber+1, true, 0)
 	placeholder.calls.EnsureStop(&h.link, report.GrantNumber, &record.StopRequest{Force: true})
 	return true
+}
+
+// mayBeRevived reports whether a deleted disk may have had a user under the records of an earlier backup.
+func (c *Core) mayBeRevived(diskID uint64) bool {
+	if !c.hasRestoredTombstone(diskID) {
+		return c.tombstones.Get(diskID).GetIsWithdrawn()
+	}
+	exists, absentNames := c.storage.FindOrphanDisk(diskID)
+	return exists || absentNames != nil
 }
 
 // ensureDescription asks h for the assignment of its copy. It returns nil until h has replied with success.

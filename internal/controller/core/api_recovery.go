@@ -110,6 +110,7 @@ func (c *Core) adoptDisk(survey *segments.Survey, request *apiv1.AdoptDiskReques
 	if err := c.grants.AuthorizeAdoption(value, survey); err != nil {
 		return err
 	}
+	c.withdrawTombstone(value.Id)
 	record.MarkRestored(value) // Only its replicas know its grants.
 	c.indexDisk(c.storage.AddDisk(value))
 	return nil

@@ -80,7 +80,7 @@ func (c *Core) advanceStart(v *vm) {
 		}
 		return
 	}
-	if start.Target == nil && (c.waitForVariablesDisk(v) || !c.chooseStartTarget(v, permit)) {
+	if start.Target == nil && (c.waitForUnreportedHosts(v) || c.waitForVariablesDisk(v) || !c.chooseStartTarget(v, permit)) {
 		return
 	}
 	target := c.getOrAddHost(start.Target.Host)

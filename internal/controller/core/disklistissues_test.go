@@ -12,6 +12,7 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/knownissue"
 )
@@ -48,20 +49,21 @@ func TestBackupFromBeforeAnEarlierReleaseReplacedTheFirstDiskBootsNoSecondCopy(t
 	c := newClusterWithSpareDisk(t)
 	c.StopAndWait("vm")
 	backup := c.TakeSnapshot()
+	delete(backup, (&record.Feature{Name: feature.Records5.Name}).GetKey())
 	_, err := attachSpareDisk(c)
 	require.NoError(t, err)
 	coretest.RestartWithEditedRecords(c, func(v *record.Vm) { v.Spec.Disks = v.Spec.Disks[1:] })
-	vmID := c.StartVM("vm", "host-1").Spec.Id
-	c.Hosts[1].MayBeSuperseded = true // This test reports the second copy itself.
+	started := c.StartVM("vm", "host-1")
 	c.SetReachable(c.Hosts[1], false)
 	c.RestoreEtcd(backup)
 	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
 	c.Sleep(20 * time.Second)
-	var violation error
-	if len(c.World.ListRunningHosts(vmID)) > 1 {
-		violation = errors.New("the VM runs twice")
-	}
-	knownissue.ExpectFailure(t, "old-backup-lacks-first-disk", violation)
+	c.RequireRunningHosts(started, "host-1")
+	require.Contains(t, c.GetVM("vm").Reason, "host confirm-down host-1")
+	c.SetReachable(c.Hosts[1], true)
+	c.WaitUntil("the copy is adopted", func() bool { return c.GetVM("vm").State == coretest.StateRunning })
+	c.RequireRunningHosts(started, "host-1")
+	require.Equal(t, "spare", c.GetVM("vm").Spec.Disks[0].Name)
 }
 
 func TestBackupFromBeforeAnEarlierReleaseCreatedTheVariablesDiskFindsIt(t *testing.T) {

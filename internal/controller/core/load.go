@@ -178,7 +178,7 @@ func (c *Core) Start(now time.Time) {
 func (c *Core) addTombstone(id uint64, absentStores ...string) {
 	if known := c.tombstones.Get(id); known != nil {
 		edited := writes.Edit(c.writes, known)
-		edited.AbsentStores, edited.IsWithdrawn = absentStores, false
+		edited.AbsentStores, edited.IsWithdrawn, edited.IsRestored = absentStores, false, false
 		return
 	}
 	c.tombstones.Add(&record.Tombstone{Id: id, CreateUnixNs: c.clock.Now().UnixNano(), AbsentStores: absentStores})
@@ -194,6 +194,17 @@ func (c *Core) isTombstoneNeeded(tombstone *record.Tombstone) bool {
 		s, _ := c.storage.GetStores().Get(name)
 		return s != nil && !s.IsConnected() && !s.IsRemoved
 	})
+}
+
+func (c *Core) hasRestoredTombstone(id uint64) bool {
+	return c.hasTombstone(id) && c.tombstones.Get(id).IsRestored
+}
+
+// withdrawTombstone does nothing for an id without a restored tombstone.
+func (c *Core) withdrawTombstone(id uint64) {
+	if c.hasRestoredTombstone(id) {
+		writes.Edit(c.writes, c.tombstones.Get(id)).IsWithdrawn = true
+	}
 }
 
 func (c *Core) hasTombstone(id uint64) bool {

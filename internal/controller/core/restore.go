@@ -11,6 +11,7 @@ import (
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 )
 
 // minTermDuration limits how often the false report of a node can end a term.
@@ -52,6 +53,18 @@ func (c *Core) waitForMigrationGrant(v *vm) bool {
 		err = errors.New("a disk is being attached or detached")
 	}
 	return c.waitForGrants(v, err)
+}
+
+// waitForUnreportedHosts precedes the grant of a cold start, and reports whether that must wait. Release 0.4.0
+// could replace a VM's first disk, so under its backups the replicas of that disk may not know the VM's host.
+func (c *Core) waitForUnreportedHosts(v *vm) bool {
+	if c.grants.GetUnreportedHost() == "" || !v.grants.IsStale() || c.Features.WasEnabledInBackup(feature.Records5) || len(v.disks) == 0 || !v.disks[0].MayLackRecoveries {
+		return false
+	}
+	reason, remedy := c.explainStaleness(v)
+	v.wait = lifecycle.NewWait(lifecycle.WaitForHost, reason+" on another first disk, since they are from an earlier release; "+remedy)
+	c.schedulePoll(v, blockedStartInterval)
+	return true
 }
 
 // explainStaleness says why a VM with a stale record and no known copy might still run.

@@ -78,6 +78,11 @@ func (e storageEnvironment) GetTime() time.Time               { return e.c.clock
 func (e storageEnvironment) EndWrite()                        { e.c.writes.Flush() }
 func (e storageEnvironment) IsDiskDeleted(diskID uint64) bool { return e.c.hasTombstone(diskID) }
 
+func (e storageEnvironment) IsDeletionRestored(diskID uint64) bool {
+	return e.c.hasRestoredTombstone(diskID)
+}
+func (e storageEnvironment) WithdrawDeletion(diskID uint64) { e.c.withdrawTombstone(diskID) }
+
 func (e storageEnvironment) CountHosts() int { return len(e.c.hosts) }
 
 func (e storageEnvironment) GetDiskUser(diskID uint64) (hostName string, key cells.Key) {

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestTombstoneOfADiskWaitsForItsAbsentStore(t *testing.T) {
@@ -78,13 +76,34 @@ func TestRestoredTombstoneSparesADiskWhoseConnectedNodesMissedTheDeletion(t *tes
 	// That is the tombstone of a leader that had yet to notice the outage, or of release 0.4.0.
 	change := record.Encode(&record.Tombstone{Id: started.Spec.Disks[0].Id})
 	laterBackup[change.Key] = change.Value
+	change = record.Encode(&record.Tombstone{Id: started.Spec.Id})
+	laterBackup[change.Key] = change.Value
+	c.SwitchStores(c.Stores[1:], nil)
 	c.RestoreEtcd(laterBackup)
-	c.Sleep(10 * time.Second)
-	var violation error
-	if !c.Stores[0].HasReplica(vdisk.ID(started.Spec.Disks[0].Id), 0) {
-		violation = errors.New("the disk of a running VM was deleted")
+	c.Sleep(time.Minute)
+	c.SwitchStores(nil, c.Stores[1:])
+	c.Sleep(time.Minute)
+	for _, s := range c.Stores {
+		require.True(t, s.HasReplica(vdisk.ID(started.Spec.Disks[0].Id), 0))
 	}
-	knownissue.ExpectFailure(t, "restored-tombstone-without-absent-stores", violation)
+	c.RequireRunningHosts(started, "host-0")
+	require.Equal(t, coretest.StateRunning, c.GetVM("vm").State)
+}
+
+func TestRestoredTombstoneDeletesALeftoverOnceTheOtherMembersHaveReported(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	diskID, missed := vdisk.ID(c.CreateEmptyDisk("data").Id), c.Stores[0]
+	missed.Kill()
+	coretest.MustCall(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "data"})
+	c.Sleep(time.Second)
+	c.Stores[1].Kill()
+	c.RestoreEtcd(c.TakeSnapshot())
+	missed.Start()
+	c.Sleep(time.Minute)
+	require.True(t, missed.HasReplica(diskID, 0))
+	c.Stores[1].Start()
+	c.WaitUntil("the node has deleted its replica", func() bool { return !missed.HasReplica(diskID, 0) })
+	require.Empty(t, coretest.Read(c, (*core.Core).ListOrphanDisks, &apiv1.ListOrphanDisksRequest{}).Disks)
 }
 
 // Some segments of the disk keep a quorum, which answers the survey. The others were on both nodes that have deleted it.

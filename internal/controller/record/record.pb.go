@@ -570,7 +570,9 @@ type Tombstone struct {
 	// is_withdrawn is set by a restore if the deletion may have reached no quorum. Such a tombstone deletes nothing.
 	IsWithdrawn bool `protobuf:"varint,4,opt,name=is_withdrawn,json=isWithdrawn,proto3" json:"is_withdrawn,omitempty"`
 	// is_of_vm keeps it while a host is absent. A controller that drops the field only evicts it earlier.
-	IsOfVm        bool `protobuf:"varint,5,opt,name=is_of_vm,json=isOfVm,proto3" json:"is_of_vm,omitempty"`
+	IsOfVm bool `protobuf:"varint,5,opt,name=is_of_vm,json=isOfVm,proto3" json:"is_of_vm,omitempty"`
+	// is_restored is set by a restore. Such a tombstone deletes only replicas that cannot be part of a quorum.
+	IsRestored    bool `protobuf:"varint,6,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +638,13 @@ func (x *Tombstone) GetIsWithdrawn() bool {
 func (x *Tombstone) GetIsOfVm() bool {
 	if x != nil {
 		return x.IsOfVm
+	}
+	return false
+}
+
+func (x *Tombstone) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
 	}
 	return false
 }
@@ -745,8 +754,10 @@ func (x *Controller) GetLastAwaitedPermit() uint64 {
 
 // Feature exists once the feature is enabled.
 type Feature struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It was enabled in records that have been restored since, so every write that those lack followed it.
+	IsRestored    bool `protobuf:"varint,2,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +797,13 @@ func (x *Feature) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Feature) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
 }
 
 var File_internal_controller_record_record_proto protoreflect.FileDescriptor
@@ -844,13 +862,15 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\fConsoleInput\x12,\n" +
 	"\x12start_grant_number\x18\x01 \x01(\rR\x10startGrantNumber\x12*\n" +
 	"\x0eaccepted_bytes\x18\x02 \x01(\rH\x00R\racceptedBytes\x88\x01\x01B\x11\n" +
-	"\x0f_accepted_bytes\"\xa3\x01\n" +
+	"\x0f_accepted_bytes\"\xc4\x01\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12#\n" +
 	"\rabsent_stores\x18\x03 \x03(\tR\fabsentStores\x12!\n" +
 	"\fis_withdrawn\x18\x04 \x01(\bR\visWithdrawn\x12\x18\n" +
-	"\bis_of_vm\x18\x05 \x01(\bR\x06isOfVm\"\x88\x02\n" +
+	"\bis_of_vm\x18\x05 \x01(\bR\x06isOfVm\x12\x1f\n" +
+	"\vis_restored\x18\x06 \x01(\bR\n" +
+	"isRestored\"\x88\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -863,9 +883,11 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12\x1f\n" +
 	"\vis_restored\x18\x10 \x01(\bR\n" +
 	"isRestored\x12.\n" +
-	"\x13last_awaited_permit\x18d \x01(\x04R\x11lastAwaitedPermit\"\x1d\n" +
+	"\x13last_awaited_permit\x18d \x01(\x04R\x11lastAwaitedPermit\">\n" +
 	"\aFeature\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04nameB&Z$drainless/internal/controller/recordb\x06proto3"
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vis_restored\x18\x02 \x01(\bR\n" +
+	"isRestoredB&Z$drainless/internal/controller/recordb\x06proto3"
 
 var (
 	file_internal_controller_record_record_proto_rawDescOnce sync.Once

@@ -32,8 +32,11 @@ func MarkRestored(value Record) bool {
 		value.IsRestored = true
 	case *Tombstone:
 		// The records of an earlier backup may have used the absent replicas since.
-		value.IsWithdrawn = len(value.AbsentStores) >= vdisk.Quorum
-		return value.IsWithdrawn
+		wasRestored := value.IsRestored
+		value.IsRestored, value.IsWithdrawn = true, value.IsWithdrawn || len(value.AbsentStores) >= vdisk.Quorum
+		return !wasRestored
+	case *Feature:
+		value.IsRestored = true
 	case *Wave:
 		if value.Drain.GetEndUnixNs() == 0 && value.State != apiv1.WaveState_WAVE_STATE_ABORTED {
 			value.State, value.Reason, value.IsAlsoPaused = apiv1.WaveState_WAVE_STATE_ABORTED, restoredWaveReason, false

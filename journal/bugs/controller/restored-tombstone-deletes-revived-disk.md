@@ -8,6 +8,8 @@
 
 **Cost.** After any confirmation, such a disk must be adopted and deleted again once its nodes return. One new field in controller_records 5.
 
-**Open** (`restored-tombstone-without-absent-stores`). A tombstone of 0.4.0, or of a leader that had yet to notice the outage, lists no member. Withdrawing every tombstone would close that, but each confirmation would then turn the leftovers of every absent node into orphans. That was rejected by reading, and not built. The tombstone of a cut has the same form, but it deletes no data that was written after the operator's deletion.
+**The rest** (`restored-tombstone-without-absent-stores`). A tombstone of 0.4.0, or of a leader that had yet to notice the outage, lists no member. So a restore now marks every tombstone (`Tombstone.is_restored`), and the replicas decide (`segments/restoreddeletion.go`). They are orphans until a survey shows their configuration. If two members have a segment, the tombstone is withdrawn. If no segment can have two, because the other members are connected and lack it, the leftovers are deleted. Meanwhile a deleted VM's copy is spared.
 
-**Tests.** `TestRestoredTombstoneSparesADiskWhoseDeletionHadNoQuorum`, and the expected failure `TestRestoredTombstoneSparesADiskWhoseConnectedNodesMissedTheDeletion`.
+That costs one write per tombstone at its first restore, and a survey every 10 s for each leftover whose other member is absent or wiped. Withdrawing every tombstone was rejected: each confirmation would turn the leftovers of every absent node into orphans for good. The tombstone of a cut has the same form, but it deletes no data that was written after the operator's deletion.
+
+**Tests.** `TestRestoredTombstoneSparesADiskWhoseDeletionHadNoQuorum`, `TestRestoredTombstoneSparesADiskWhoseConnectedNodesMissedTheDeletion` and `TestRestoredTombstoneDeletesALeftoverOnceTheOtherMembersHaveReported`.

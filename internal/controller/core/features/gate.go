@@ -59,7 +59,8 @@ type Config struct {
 type Gate struct {
 	config    Config
 	startTime time.Time
-	enabled   map[string]bool
+	// enabled and restored are keyed by feature name.
+	enabled, restored map[string]bool
 	// blockers has, by the name of a feature that is off, one node that lacked it.
 	// The fleet is scanned again only once that node no longer does.
 	blockers map[string]pki.Identity
@@ -80,11 +81,11 @@ type blockerScan struct {
 // Load returns a gate in which the features of records are enabled. It does not call config.Environment.
 func Load(config Config, records []*record.Feature) *Gate {
 	g := &Gate{
-		config: config, enabled: map[string]bool{}, blockers: map[string]pki.Identity{}, scans: map[string]blockerScan{},
+		config: config, enabled: map[string]bool{}, restored: map[string]bool{}, blockers: map[string]pki.Identity{}, scans: map[string]blockerScan{},
 		refusals: map[string]string{}, processRefusals: map[pki.Identity]processRefusal{},
 	}
 	for _, value := range records {
-		g.enabled[value.Name] = true
+		g.enabled[value.Name], g.restored[value.Name] = true, value.IsRestored
 	}
 	return g
 }
@@ -94,6 +95,9 @@ func (g *Gate) Start() { g.startTime = g.config.Clock.Now() }
 
 // IsEnabled never becomes false again, except by a restore of an earlier backup.
 func (g *Gate) IsEnabled(f feature.Feature) bool { return g.enabled[f.Name] }
+
+// WasEnabledInBackup reports whether f was enabled in the records of the latest restore or confirmation.
+func (g *Gate) WasEnabledInBackup(f feature.Feature) bool { return g.restored[f.Name] }
 
 // CheckEnabled refuses action until f is enabled. An earlier controller could still take over, and would ignore its effect.
 func (g *Gate) CheckEnabled(f feature.Feature, action string) error {

@@ -56,6 +56,9 @@ type Environment interface {
 	IsFeatureEnabled(f feature.Feature) bool
 	// IsDiskDeleted reports whether there is proof that the disk was deleted.
 	IsDiskDeleted(diskID uint64) bool
+	// IsDeletionRestored reports whether that proof is from restored records. WithdrawDeletion makes IsDiskDeleted false then.
+	IsDeletionRestored(diskID uint64) bool
+	WithdrawDeletion(diskID uint64)
 	// IsStoreRebooting reports whether the store, if it is absent, is so for a planned reboot.
 	IsStoreRebooting(name string) bool
 	// IsStoreDown reports whether the store's machine may reboot at any time.
@@ -113,6 +116,8 @@ type Manager struct {
 	unreportedStores btree.Set[string]
 	// orphanDiskIDs has every disk that some store has had among its orphans.
 	orphanDiskIDs map[uint64]bool
+	// checkedDeletions has the disks for which checkRestoredDeletion is scheduled, or awaits its survey.
+	checkedDeletions map[uint64]bool
 
 	// unsharedGroups has every group that is not shared.
 	unsharedGroups map[*group]bool

@@ -254,6 +254,9 @@ func (m *Manager) applyReports(s *Store, reports []*nodepb.SegmentReport) {
 		case d != nil && int(report.Index) < len(d.groups):
 			m.applyReport(s, segmentID{d, report.Index}, report)
 		case d != nil:
+		case m.config.IsDeletionRestored(report.DiskId):
+			m.addOrphan(s, report)
+			m.scheduleDeletionCheck(report.DiskId, 0)
 		case m.config.IsDiskDeleted(report.DiskId):
 			m.queueDiskDeletion(s, report.DiskId)
 		default:
