@@ -89,8 +89,6 @@ func (c *mixedCluster) stopVMsAndReadManifest() manifest {
 	for _, name := range storedVMNames {
 		c.RunCommand("vm", "stop", name, "--force")
 	}
-	// An export is refused until the restarted replicas have caught up.
-	c.waitUntilHealthy()
 	result := manifest{DiskHashes: map[string]string{}, StoreIncarnations: map[string]uint64{}}
 	disks, err := c.Operator.ListDisks(c.Context, &apiv1.ListDisksRequest{})
 	require.NoError(c.T, err)

@@ -4,8 +4,8 @@
 
 **Cause.** The three store nodes start at new addresses, and vote only after they have reached each other. The test did not wait for that. By reading, release 0.4.0 refuses the export in that moment too.
 
-**Fix.** The test waits until no segment is degraded, and compares the same hashes.
+**Fix.** At first the test waited. Now the leader does: while all three voters are connected and one is unverified, a command that needs their quorum is repeated for up to 10 s, as during a change of the configuration.
 
-**Cost.** None. The refusal still comes at once, where a short wait would serve users better.
+**Cost.** If they cannot reach each other, the refusal takes those 10 s.
 
-**Test.** `TestStoredDataOfEachReleaseOpensWhole`.
+**Test.** `TestExportWaitsForConnectedVotersToVerifyEachOther`, and `TestStoredDataOfEachReleaseOpensWhole` without its wait.

@@ -13,6 +13,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
+	"drainless/internal/controller/core/grants"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
@@ -221,4 +222,28 @@ func TestMemberThatJoinsBeforeALateEndReportGetsAnExactPosition(t *testing.T) {
 		violation = errors.New("nothing but both peers can verify the new member after its restart")
 	}
 	knownissue.ExpectFailure(t, "late-end-report-leaves-new-voter-unverified", violation)
+}
+
+func TestExportWaitsForConnectedVotersToVerifyEachOther(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	c.Term = nil
+	for _, s := range c.Stores {
+		s.Kill()
+		s.Address, s.EditReport = s.Name+":2", func(report *nodepb.SegmentReport) { report.IsUnverified, report.IsVoting = true, false }
+		s.Start()
+	}
+	c.RestoreEtcd(c.TakeSnapshot())
+	c.Sleep(3 * coretest.ReconnectDelay)
+	c.WaitUntil("the warmup has ended", c.IsWarm)
+	request := &apiv1.GrantDiskRequest{Name: "disk-0"}
+	c.Term.Apply(func(leader *core.Core) {
+		_, err := leader.GrantDisk(request, "operator")
+		require.True(t, grants.IsPending(err), err)
+	})
+	coretest.RequireRefusal(c, coretest.RequestDiskGrant, request, codes.FailedPrecondition, "only a quorum")
+	for _, s := range c.Stores {
+		editReports(c, s, nil)
+	}
+	coretest.MustCall(c, coretest.RequestDiskGrant, request)
 }

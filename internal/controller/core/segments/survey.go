@@ -104,7 +104,9 @@ func (d *Disk) HasSurveyQuorum() bool {
 func (d *Disk) IsChangingConfiguration() bool {
 	return slices.ContainsFunc(d.groups, func(g *group) bool {
 		isUninstalled := func(r replica) bool { return r.isCurrent() && r.reportedVersion < g.Version && r.canWrite() }
-		return g.isRecordStale() || !g.isWaiting && (g.election != nil || slices.ContainsFunc(g.getVoters(), isUninstalled))
+		// Voters that have restarted together verify each other as soon as they have connected.
+		isVerifying := g.countVoters((*replica).isCurrent) == vdisk.ReplicaCount && g.countVoters(func(r *replica) bool { return r.isUnverified }) > 0
+		return g.isRecordStale() || isVerifying || !g.isWaiting && (g.election != nil || slices.ContainsFunc(g.getVoters(), isUninstalled))
 	})
 }
 
