@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -71,13 +72,13 @@ func TestWronglyConfirmedHostIsFencedAndStopsItsVM(t *testing.T) {
 	_, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
 	require.ErrorContains(t, err, "has just had a request from it")
 
-	// A frozen agent looks like a dead one, once the store nodes have read its last requests.
-	require.NoError(t, c.GetNode("host-0").Signal(syscall.SIGSTOP))
+	// A host that reaches no store node either looks like a dead one, once those have read its last requests.
+	c.PartitionNode("host-0", "controller-0", "store-0", "store-1", "store-2")
 	c.WaitUntil("host-0 is confirmed down", func() bool {
 		_, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
 		return err == nil
 	})
-	require.NoError(t, c.GetNode("host-0").Signal(syscall.SIGCONT))
+	c.PartitionNode("host-0", "controller-0")
 	_, err = c.Operator.StartVm(c.Context, &apiv1.StartVmRequest{Name: clustertest.VMName, Host: "host-1", Wait: true})
 	require.NoError(t, err)
 
@@ -93,6 +94,17 @@ func TestFrozenHostIsNotConfirmedDown(t *testing.T) {
 	require.NoError(t, c.GetNode("host-0").Signal(syscall.SIGSTOP))
 	defer func() { assert.NoError(t, c.GetNode("host-0").Signal(syscall.SIGCONT)) }()
 	c.WaitUntil("host-0 is disconnected", func() bool { return !c.GetVM(clustertest.VMName).IsHostConnected })
+	c.WaitUntil("the store nodes have read the agent's last requests", func() bool {
+		_, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "its agent is frozen")
+	})
+}
+
+func TestHostWithoutItsAgentIsNotConfirmedDown(t *testing.T) {
+	c := clustertest.StartLoaded(t, cluster.Config{})
+	c.GetNode("host-0").Kill()
+	c.WaitUntil("host-0 is disconnected", func() bool { return !c.GetVM(clustertest.VMName).IsHostConnected })
 	var violation error
 	if _, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"}); err == nil {
 		_, err = c.Operator.StartVm(c.Context, &apiv1.StartVmRequest{Name: clustertest.VMName, Host: "host-1", Wait: true})
@@ -104,5 +116,5 @@ func TestFrozenHostIsNotConfirmedDown(t *testing.T) {
 		}
 	}
 	// The confirmation is refused if a store node reads one of the agent's last requests late.
-	knownissue.ExpectIntermittentFailure(t, "frozen-host-is-confirmed-down", violation)
+	knownissue.ExpectIntermittentFailure(t, "silent-host-is-confirmed-down", violation)
 }

@@ -30,21 +30,22 @@ type hostProbe struct {
 	err error
 }
 
-// CheckHostSilence precedes ConfirmHostDown, and fails if the host certainly runs. A
-// host that reaches neither a controller nor a store node passes, as does a frozen one.
+// CheckHostSilence precedes ConfirmHostDown, and fails if the host certainly runs. A host that
+// reaches neither a controller nor a store node passes. The result has the HandoffAddress at which a frozen agent would listen, or none.
 func (c *Core) CheckHostSilence(request *apiv1.ConfirmHostDownRequest) (query Query[*apiv1.Host], err error) {
 	h, err := c.findHost(request.Name)
 	if err != nil {
 		return query, err
 	}
-	probe := &hostProbe{host: h, startTime: c.clock.Now()}
+	probe, result := &hostProbe{host: h, startTime: c.clock.Now()}, &apiv1.Host{}
 	// A store node cannot tell the recorded boot from a refused process with the host's certificate.
 	if !h.IsConnected() && c.requests.Get(request.RequestId) == nil && !c.Features.HasRefusedProcess(pki.Identity{Name: h.Name, Role: pki.RoleHost}) {
 		probe.pendingStores, c.hostProbes = c.listStoresOfHost(h), append(c.hostProbes, probe)
+		result.HandoffAddress = h.HandoffAddress
 		c.advanceHostProbe(probe)
 	}
 	return Query[*apiv1.Host]{Topics: []Topic{{Host: h.Name}}, Poll: func() (*apiv1.Host, bool, error) {
-		return &apiv1.Host{}, len(probe.pendingStores) == 0, probe.err
+		return result, len(probe.pendingStores) == 0, probe.err
 	}}, nil
 }
 

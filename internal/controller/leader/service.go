@@ -150,7 +150,11 @@ func (s *Service) GetDrain(ctx context.Context, request *apiv1.GetDrainRequest) 
 }
 
 func (s *Service) ConfirmHostDown(ctx context.Context, request *apiv1.ConfirmHostDownRequest) (*apiv1.Host, error) {
-	if _, err := serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).CheckHostSilence); err != nil {
+	silent, err := serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).CheckHostSilence)
+	if err == nil && silent.HandoffAddress != "" {
+		err = s.checkAgentNotFrozen(ctx, request.Name, silent.HandoffAddress)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).ConfirmHostDown)

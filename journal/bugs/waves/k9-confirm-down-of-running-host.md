@@ -9,6 +9,6 @@ A list of hosts in every heartbeat was rejected for its size, and a fixed window
 
 **Cost.** The command takes one store tick longer, and up to 7.5 s while a connection is open and silent or a store node does not answer. Store nodes of 0.4.0 are not asked.
 
-**Not fixed.** A frozen host, or one that reaches no store node either, cannot be told from a dead one. That needs a lease which stops guests, and no timeout may. The check is also skipped while another process with the host's certificate is being refused.
+**Not fixed.** A host whose agent is dead, or that reaches no store node either, [cannot be told](frozen-host-is-confirmed-down.md) from a dead one. That needs a lease which stops guests, and no timeout may. The check is also skipped while another process with the host's certificate is being refused.
 
-**Test.** `TestWronglyConfirmedHostIsFencedAndStopsItsVM`, which now needs a frozen agent for its false confirmation.
+**Test.** `TestWronglyConfirmedHostIsFencedAndStopsItsVM`, which now needs a complete partition for its false confirmation.
