@@ -34,6 +34,6 @@ Each domain has one more process, with 3 threads and 2.5 MB of private memory. I
 
 ## What is left
 
-A paused domain is disconnected for one second if the agent had to guess, without libvirtd, that it was running, or after the holder has ended its connections. A save in that second still crashes QEMU 11.1. libvirt's shortest reconnect interval is one second, and nothing can refuse a save.
+A save [still crashes QEMU 11.1](../bugs/libvirt/save-in-paused-reconnect.md) while the agent and the holder are both dead.
 
 A domain that is suspended at the upgrade keeps the holder of release 0.4.0 until it resumes. If QEMU had reconnected in that pause, a save still crashes it, as it did after any restart of that release's agent. Ending the old holder at the adoption would disconnect every suspended domain for a second instead.

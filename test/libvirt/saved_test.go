@@ -103,13 +103,34 @@ var saveFaults = []saveFault{
 	}},
 	{"the agent returns to a suspended domain before libvirtd", func(d *domain) {
 		d.suspendWithoutAgent()
+		connections := d.waitForReconnect(nil)
+		d.host.libvirtd.kill()
+		d.restartAgent()
+		time.Sleep(*faultDuration)
+		d.host.libvirtd.start()
+		d.host.waitUntilReady()
+		require.ElementsMatch(d.T, connections, d.waitForReconnect(nil), "the disks have stayed connected")
+		d.saveDomain()
+		d.startSavedDomain()
+	}},
+	{"the same, but the lease server has missed the suspend, and the save falls into the reconnect", func(d *domain) {
+		d.host.leaseServer.kill()
+		d.suspendWithoutAgent()
+		d.host.leaseServer.start()
 		holderConnections := d.waitForReconnect(nil)
 		d.host.libvirtd.kill()
 		d.restartAgent()
-		connections := d.waitForReconnect(holderConnections)
+		d.waitForReconnect(holderConnections)
 		time.Sleep(*faultDuration)
 		d.host.libvirtd.start()
-		d.waitForReconnect(connections)
+		d.WaitUntil("the agent has ended the connections", func() bool { return len(d.listDiskConnections()) == 0 })
+		d.saveDomain()
+		d.startSavedDomain()
+	}},
+	{"the agent returns to a suspended domain without a socket holder, and the save falls into the reconnect", func(d *domain) {
+		d.suspendWithoutAgentAndHolder()
+		d.restartAgent()
+		d.host.waitUntilReady()
 		d.saveDomain()
 		d.startSavedDomain()
 	}},
@@ -280,6 +301,17 @@ func (d *domain) suspendWithoutAgent() {
 	d.host.runVirsh("suspend", d.name)
 }
 
+func (d *domain) suspendWithoutAgentAndHolder() {
+	d.host.runVirsh("suspend", d.name)
+	holderPID := d.host.findHolderPID()
+	require.NotZero(d.T, holderPID)
+	d.host.agent.Kill()
+	require.NoError(d.T, syscall.Kill(holderPID, syscall.SIGKILL))
+	d.WaitUntil("QEMU has noticed the disconnect", func() bool {
+		return strings.Count(d.host.runVirsh("qemu-monitor-command", d.name, "--hmp", "info chardev"), "disconnected:unix:/run/drainless-libvirt/") == 2
+	})
+}
+
 func (d *domain) restartAgent() {
 	d.thawStores()
 	require.NoError(d.T, d.host.agent.Start(d.Context))
@@ -288,16 +320,18 @@ func (d *domain) restartAgent() {
 // waitForReconnect returns the inodes of the agent's ends of both disks' connections, once neither is in previous.
 func (d *domain) waitForReconnect(previous []string) (inodes []string) {
 	d.WaitUntil("QEMU has reconnected", func() bool {
-		table, err := os.ReadFile(fmt.Sprintf("/proc/%d/net/unix", d.host.namespacePID))
-		require.NoError(d.T, err)
-		inodes = nil
-		for _, match := range diskConnectionPattern.FindAllStringSubmatch(string(table), -1) {
-			if !slices.Contains(previous, match[1]) {
-				inodes = append(inodes, match[1])
-			}
-		}
+		inodes = slices.DeleteFunc(d.listDiskConnections(), func(inode string) bool { return slices.Contains(previous, inode) })
 		return len(inodes) == 2
 	})
+	return inodes
+}
+
+func (d *domain) listDiskConnections() (inodes []string) {
+	table, err := os.ReadFile(fmt.Sprintf("/proc/%d/net/unix", d.host.namespacePID))
+	require.NoError(d.T, err)
+	for _, match := range diskConnectionPattern.FindAllStringSubmatch(string(table), -1) {
+		inodes = append(inodes, match[1])
+	}
 	return inodes
 }
 

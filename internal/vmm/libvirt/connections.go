@@ -11,11 +11,13 @@ import (
 	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/libvirt/daemon"
+	"drainless/internal/vmm/libvirt/hostapi"
 	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/socketholder"
 )
@@ -62,7 +64,9 @@ func (i *instance) isPausedAtReconnect() (isPaused bool) {
 		state, _, err = client.DomainGetState(domain, 0)
 		return err
 	}); err != nil {
-		return i.getHolderStatus().IsPaused // watchPauses asks again.
+		var id uuid.UUID
+		i.driver.read(func() { id = i.saved.UUID })
+		return i.getHolderStatus().IsPaused || hostapi.HasPauseMark(hostapi.SocketPath, id) // watchPauses asks again.
 	}
 	return golibvirt.DomainState(state) == golibvirt.DomainPaused
 }
@@ -154,10 +158,18 @@ func (i *instance) superviseHolder() {
 }
 
 // adoptConnections lets the disks of a running guest reconnect without the delay of watchPauses.
+// Those of a paused one are disconnected if the socket holder has ended too.
 func (i *instance) adoptConnections() {
 	var stopCount uint64
-	if i.driver.read(func() { stopCount = i.stopCount }); !i.isPausedAtReconnect() {
+	var isInJob bool
+	i.driver.read(func() {
+		stopCount, i.isReconnectDue = i.stopCount, true
+		isInJob = i.saved.IsLaunching || i.isHandedOver || i.saved.IsIncoming && !i.saved.HasStarted
+	})
+	if !i.isPausedAtReconnect() {
 		i.endPauseUnlessStopped(stopCount)
+	} else if !isInJob && !i.areDisksConnected() {
+		_ = i.useDomain(i.ctx, i.reconnectInJob) // QEMU reconnects either way.
 	}
 }
 

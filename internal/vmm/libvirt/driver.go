@@ -197,6 +197,9 @@ func (d *Driver) Adopt(_ context.Context, config vmm.Config) (vmm.Instance, erro
 	d.update(func() { d.instances[config.Directory], i.mayBePaused = i, true })
 	go i.adoptConnections()
 	go i.watchProcess(pidfd)
+	if saved.IsFrozen {
+		go i.watchTermination()
+	}
 	if saved.IsIncoming && !saved.HasStarted {
 		go i.watchIncoming()
 	}

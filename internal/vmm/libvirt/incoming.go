@@ -2,6 +2,7 @@ package libvirt
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	stepStart
 	// stepEnableAutostart needs loadReport.CanEnableAutostart, and is answered at once.
 	stepEnableAutostart
+	// stepSetImageID needs loadReport.CanSetImageID, and is answered at once. The 8 bytes of an id follow it.
+	stepSetImageID
 )
 
 const (
@@ -42,8 +45,8 @@ type loadReport struct {
 	HasProcess, IsLoaded bool
 	// HasEnded is true once libvirt has given up the domain.
 	HasEnded bool
-	// CanEnableAutostart is false in release 0.4.0.
-	CanEnableAutostart bool
+	// These are false in release 0.4.0.
+	CanEnableAutostart, CanSetImageID bool
 }
 
 // isLoaded needs the mutex. It reports whether libvirt has found the migration complete on both hosts.
@@ -53,6 +56,10 @@ func (i *instance) isLoaded() bool {
 
 // LoadChunk implements vmm.Migrator.
 func (i *instance) LoadChunk(chunk []byte) (err error) {
+	if len(chunk) == 1+8 && step(chunk[0]) == stepSetImageID {
+		i.driver.read(func() { i.sourceImageID = binary.LittleEndian.Uint64(chunk[1:]) })
+		return nil
+	}
 	if len(chunk) != 1 || step(chunk[0]) < stepDescribe || step(chunk[0]) > stepEnableAutostart {
 		return fmt.Errorf("the source has sent the unknown step %.8x", chunk)
 	}
@@ -91,7 +98,7 @@ func (i *instance) checkClaim() error {
 
 // GetLoadReport implements vmm.Migrator.
 func (i *instance) GetLoadReport() []byte {
-	report := loadReport{URI: i.driver.config.URI, CanEnableAutostart: true}
+	report := loadReport{URI: i.driver.config.URI, CanEnableAutostart: true, CanSetImageID: true}
 	i.driver.read(func() {
 		report.HasProcess, report.IsLoaded, report.HasEnded = i.hasProcess, i.isLoaded(), i.endReason != ""
 	})

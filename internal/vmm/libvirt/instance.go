@@ -57,6 +57,12 @@ type instance struct {
 	mayBePaused  bool
 	// stopCount counts all calls of releaseLease, and stopCountAtAttempt those before the latest PrepareMigration.
 	stopCount, stopCountAtAttempt uint64
+	// releaseTime is that of the latest of those calls.
+	releaseTime time.Time
+	// isReconnectDue is set before the domain is seen to be paused, and cleared by each lease.
+	isReconnectDue bool
+	// sourceImageID is from stepSetImageID, or zero.
+	sourceImageID uint64
 	// hasBypassedLease is set if QEMU resumes without a lease while isHandedOver.
 	hasBypassedLease bool
 	// holder is nil until the hook "started", and while it is replaced.
@@ -155,12 +161,18 @@ func (i *instance) GetExitCause() (state apiv1.GuestState, cause error) {
 // Resume implements vmm.Process. It opens the gate, and waits for libvirt only to finish an incoming migration.
 func (i *instance) Resume(ctx context.Context) (err error) {
 	i.driver.update(func() {
+		if err = i.thawSource(); err != nil {
+			return
+		}
 		i.saved.Gate.Open()
 		if i.isHandedOver, i.hasBypassedLease = false, false; i.saved.IsHandedOver {
 			i.saved.IsHandedOver = false
 			_ = i.saveState() // The next agent's Resume repeats it.
 		}
 	})
+	if err != nil {
+		return err
+	}
 	waitErr := i.driver.waitUntil(ctx, func() bool {
 		isArriving := i.saved.IsIncoming && !i.saved.HasStarted
 		switch {

@@ -3,6 +3,7 @@ package libvirt
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"drainless/internal/handoff"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/libvirt/domainxml"
+	"drainless/internal/vmm/libvirt/imageid"
 )
 
 const (
@@ -225,8 +227,17 @@ func attributeStartError(stream vmm.Stream, err error) error {
 	return err
 }
 
-func exchangeStep(stream vmm.Stream, next step) (report loadReport, err error) {
-	if err := stream.SendChunk([]byte{byte(next)}); err != nil {
+// sendImageID is for a guest that gets no new stamp at its arrival. A stamp that has changed since firstImageID may have missed the copy.
+func (i *instance) sendImageID(stream vmm.Stream, firstImageID uint64) (err error) {
+	var imageID uint64
+	if i.driver.read(func() { imageID = i.saved.ImageID }); imageid.GetStamp(imageID) == imageid.GetStamp(firstImageID) {
+		_, err = exchangeStep(stream, stepSetImageID, binary.LittleEndian.AppendUint64(nil, imageID)...)
+	}
+	return err
+}
+
+func exchangeStep(stream vmm.Stream, next step, argument ...byte) (report loadReport, err error) {
+	if err := stream.SendChunk(append([]byte{byte(next)}, argument...)); err != nil {
 		return report, err
 	}
 	encoded, err := stream.WaitForChunkAck()
@@ -241,11 +252,13 @@ func exchangeStep(stream vmm.Stream, next step) (report loadReport, err error) {
 // Migrate implements vmm.Migrator. The agents' pause begins when the destination's libvirt asks for its lease.
 func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.MigrationOptions) (err error) {
 	startTime := time.Now()
-	i.driver.update(func() { i.mayHaveJob = true })
+	var firstImageID uint64
+	i.driver.update(func() { i.mayHaveJob, firstImageID = true, i.saved.ImageID })
 	stream.ReportRound()
 	getRefusal, stopWatching := i.watchProgress(ctx, stream)
 	defer stopWatching()
-	for report := (loadReport{}); !report.IsLoaded; {
+	var report loadReport
+	for !report.IsLoaded {
 		// The throttle of an operator's own migration is the operator's.
 		if err := getRefusal(); err != nil && !options.Command.Options.GetIsStartedByLibvirt() {
 			return err
@@ -255,18 +268,30 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		}
 	}
 	stopWatching()
+	hadStartedDisk := i.hadStartedDisk()
+	if !hadStartedDisk && report.CanSetImageID {
+		if err := i.sendImageID(stream, firstImageID); err != nil {
+			return err
+		}
+	}
+	var freezeErr error
 	i.driver.update(func() {
 		if err = i.checkSender(); err == nil {
 			err = i.saved.Gate.CloseForHandoff()
 		}
 		if i.isHandedOver, i.mayBePaused = err == nil, true; i.isHandedOver {
-			i.beginPause()
+			if i.beginPause(); !hadStartedDisk {
+				freezeErr = i.freezeSource()
+			}
 		}
 	})
 	if err != nil {
 		return attributeToNeitherHost(err)
 	}
-	if err := stream.BeginPause(); err != nil {
+	if err = freezeErr; err == nil {
+		err = stream.BeginPause()
+	}
+	if err != nil {
 		// The Machine has recorded no pause, so it calls no Resume.
 		return errors.Join(err, i.Resume(i.ctx))
 	}

@@ -3,11 +3,14 @@ package libvirt
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	golibvirt "github.com/digitalocean/go-libvirt"
 
 	"drainless/internal/platform/clock"
+	"drainless/internal/vmm/libvirt/domainxml"
+	"drainless/internal/vmm/libvirt/hostapi"
 )
 
 // libvirt can save a paused domain at any time, without a hook. So its disks must be stopped and connected.
@@ -31,7 +34,7 @@ func (d *Driver) releaseLease(ctx context.Context, vmID uint64, pid int) error {
 	if err := d.waitUntil(ctx, func() bool {
 		if i = d.findByProcess(vmID, pid); i != nil {
 			i.releaseCount++
-			i.stopCount++
+			i.stopCount, i.releaseTime = i.stopCount+1, time.Now()
 			i.beginPause()
 		}
 		return i != nil
@@ -50,6 +53,33 @@ func (d *Driver) releaseLease(ctx context.Context, vmID uint64, pid int) error {
 	return nil
 }
 
+// reconnectInJob keeps a save out of the second in which a paused domain reconnects. libvirt runs one job
+// of a domain at a time, and asks the lease server within the job that attaches a lease. That one is never granted.
+func (i *instance) reconnectInJob(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+	err := client.DomainAttachDeviceFlags(domain, domainxml.FormatReconnectLease(i.config.Spec.Id), uint32(golibvirt.DomainDeviceModifyLive))
+	if refusal, isRefused := errors.AsType[golibvirt.Error](err); !isRefused || refusal.Code == uint32(golibvirt.ErrOperationTimeout) {
+		return err // Another job is open, which may be a save.
+	}
+	if i.takeDueReconnect() && i.config.Disks.CheckStopped() != nil { // The lease server is down, or of release 0.4.0.
+		i.disconnectDisks()
+	}
+	return nil
+}
+
+func (i *instance) takeDueReconnect() (isDue bool) {
+	i.driver.read(func() { isDue, i.isReconnectDue = i.isReconnectDue, false })
+	return isDue
+}
+
+// reconnectDisks runs in the job of reconnectInJob, which a resume may have preceded.
+func (d *Driver) reconnectDisks(ctx context.Context, vmID uint64, pid int) error {
+	var i *instance
+	if d.read(func() { i = d.findByProcess(vmID, pid) }); i == nil || !i.takeDueReconnect() {
+		return nil
+	}
+	return d.releaseLease(ctx, vmID, pid)
+}
+
 // isReadyForSave makes no call in the usual case, which is in the pause of a migration.
 func (i *instance) isReadyForSave() bool {
 	var hasEnded, mayHaveJob bool
@@ -62,10 +92,12 @@ func (i *instance) isReadyForSave() bool {
 	case !mayHaveJob && i.config.Disks.CheckStopped() != nil: // After a failed migration, QEMU starts the devices by itself.
 		i.disconnectDisks()
 		return false
-	case !i.config.Disks.HasMissedDisconnect():
-		return true
 	}
-	return i.getHolderStatus().ConnectionCount >= len(i.config.Spec.Disks)
+	return i.areDisksConnected()
+}
+
+func (i *instance) areDisksConnected() bool {
+	return !i.config.Disks.HasMissedDisconnect() || i.getHolderStatus().ConnectionCount >= len(i.config.Spec.Disks)
 }
 
 // beginPause needs the mutex.
@@ -82,6 +114,7 @@ func (i *instance) endPause() {
 	if i.holder != nil {
 		i.holder.Resume()
 	}
+	hostapi.RemovePauseMark(hostapi.SocketPath, i.saved.UUID)
 }
 
 // watchPauses corrects what was decided without libvirt's answer, or with one that was about to change.
@@ -104,7 +137,9 @@ func (i *instance) waitForResume(client *golibvirt.Libvirt, domain golibvirt.Dom
 	for hadRunningDevice := false; ; {
 		var stopCount uint64
 		var wasHandedOver, lackedLease bool
-		i.driver.read(func() { stopCount, wasHandedOver, lackedLease = i.stopCount, i.isHandedOver, i.mustTakeLease() })
+		i.driver.read(func() {
+			stopCount, wasHandedOver, lackedLease, i.isReconnectDue = i.stopCount, i.isHandedOver, i.mustTakeLease(), true
+		})
 		rawState, reason, err := client.DomainGetState(domain, 0)
 		state, hasRunningDevice := golibvirt.DomainState(rawState), i.config.Disks.CheckStopped() != nil
 		switch {
@@ -122,7 +157,9 @@ func (i *instance) waitForResume(client *golibvirt.Libvirt, domain golibvirt.Dom
 			i.endPauseUnlessStopped(stopCount)
 			return nil
 		case hadRunningDevice && hasRunningDevice:
-			i.disconnectDisks()
+			if err := i.reconnectInJob(client, domain); err != nil {
+				return err
+			}
 		case golibvirt.DomainPausedReason(reason) == golibvirt.DomainPausedAPIError:
 			i.requestMaintenance() // The lease server was down at a resume.
 		default:

@@ -36,6 +36,8 @@ func (d *Driver) handleRequest(ctx context.Context, request hostapi.Request) err
 		return d.registerProcess(request.UUID, request.PID)
 	case hostapi.Acquire:
 		return d.acquireLease(ctx, request.VMID, request.PID)
+	case hostapi.Reconnect:
+		return d.reconnectDisks(ctx, request.VMID, request.PID)
 	case hostapi.ReleaseLease:
 		d.recordPause(request.VMID, request.PID)
 		return d.releaseLease(ctx, request.VMID, request.PID)
@@ -139,6 +141,7 @@ func (i *instance) requestLease() (gate.Decision, error) {
 	} else if previous.IsStampCurrent {
 		_ = i.saveState() // It matters only if the agent ends before the next start of a disk.
 	}
+	i.isReconnectDue = false
 	i.updateHolds()
 	i.config.Disks.BeginResume()
 	if !i.saved.IsIncoming || i.saved.HasStarted {

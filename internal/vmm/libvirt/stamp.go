@@ -2,6 +2,7 @@ package libvirt
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +14,7 @@ import (
 // createFirstImageID needs the mutex. With its first lease, the guest leaves the state of any image from which it was restored.
 func (i *instance) createFirstImageID() uint64 {
 	if i.saved.IsIncoming || i.saved.RestoredImageID != 0 {
-		return imageid.Advance(i.saved.RestoredImageID)
+		return imageid.Advance(cmp.Or(i.saved.RestoredImageID, i.sourceImageID))
 	}
 	return imageid.NewBlank()
 }

@@ -30,6 +30,8 @@ type savedState struct {
 	IsLaunching bool
 	// IsHandedOver follows instance.isHandedOver after the pause.
 	IsHandedOver bool
+	// IsFrozen is set before QEMU gets SIGSTOP, and cleared after SIGCONT.
+	IsFrozen bool
 	// NeedsAutostart is true from stepEnableAutostart until libvirt has the setting.
 	NeedsAutostart bool
 	// HasStarted is set once libvirt has finished the incoming migration.

@@ -6,6 +6,6 @@ A model tester found it, in the part `leads`. After a client had died in a migra
 
 **Fix.** QEMU starts its disks before its vCPUs. From the handover on, the back end withholds its replies to a start, as the agent withholds a lease. A commit then kills QEMU at once, and an abort lets it go on, so the only copy is never killed. For a guest without a started disk, the agent polls the state four times a second, and kills it, or suspends it while the attempt is undecided.
 
-**Cost.** One field in the instance's state. One more message to the socket holder, which keeps QEMU waiting if the agent dies. A guest without a started disk still runs until the agent's next poll.
+**Cost.** One field in the instance's state. One more message to the socket holder, which keeps QEMU waiting if the agent dies. A guest without a started disk [needed more](released-source-without-started-disk.md).
 
 **Test.** `TestTheDisksStayConnectedThroughFaults` and `TestAGuardWithholdsTheRepliesToAStart`.

@@ -18,6 +18,8 @@ const (
 	lockspace       = "drainless"
 	// LockspacePath is the name under which libvirt requests a lease.
 	LockspacePath = SocketDirectory + "/" + lockspace
+	// ReconnectKeyPrefix precedes the VM's key in FormatReconnectLease.
+	ReconnectKeyPrefix = "reconnect-"
 
 	maxQueueCount = 256
 	minQueueDepth = 4
@@ -42,6 +44,11 @@ func ValidateSpec(spec *apiv1.VmSpec) error {
 
 // FormatKey returns the key of the VM's lease.
 func FormatKey(vmID uint64) string { return fmt.Sprintf("%016x", vmID) }
+
+// FormatReconnectLease returns the element of a lease that the lease server never grants.
+func FormatReconnectLease(vmID uint64) string {
+	return fmt.Sprintf("<lease><lockspace>%s</lockspace><key>%s</key><target path='%s'/></lease>", lockspace, ReconnectKeyPrefix+FormatKey(vmID), SocketDirectory)
+}
 
 // GetSocketPath returns the path to which QEMU connects for a disk.
 func GetSocketPath(diskID uint64) string {

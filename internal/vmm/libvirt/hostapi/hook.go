@@ -41,6 +41,7 @@ func RunHook(ctx context.Context, socketPath string, operation Operation, reason
 	markerPath := getMarkerPath(socketPath, identity.UUID)
 	if operation == Prepare || operation == Release {
 		_ = os.Remove(markerPath) // Most domains have none.
+		RemovePauseMark(socketPath, identity.UUID)
 	}
 	domain, err := domainxml.Parse(domainXML)
 	if errors.Is(err, domainxml.ErrNoVM) {

@@ -45,7 +45,9 @@ const (
 	Acquire Operation = "acquire"
 	// ReleaseLease has the same, and follows a stop of the vCPUs. libvirt only logs its failure.
 	ReleaseLease Operation = "release-lease"
-	Ping         Operation = "ping"
+	// Reconnect has the same. It comes from a job of libvirt that the agent has begun, so that no save can.
+	Reconnect Operation = "reconnect"
+	Ping      Operation = "ping"
 )
 
 // Request is one call.

@@ -4,12 +4,14 @@
 package leaseserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -28,6 +30,8 @@ const (
 	// procedureIdentify is no procedure of virtlockd, which answers it with an error.
 	procedureIdentify = 0x646c
 )
+
+var errReconnected = errors.New("drainless has requested this lease only to delay other jobs while the disks of the paused domain reconnected")
 
 // Server answers libvirt.
 type Server struct {
@@ -115,22 +119,32 @@ func (s *Server) handleCall(ctx context.Context, procedure uint32, arguments *xd
 		if procedure == procedureRelease {
 			operation = hostapi.ReleaseLease
 		}
-		return s.passLeaseCall(ctx, operation, requested, int(registered.PID))
+		return s.passLeaseCall(ctx, operation, requested, registered)
 	case procedureIdentify:
 		return nil
 	}
 	return fmt.Errorf("the drainless lease server lacks procedure %d; 'drainless libvirt check' names the settings that it needs", procedure)
 }
 
-func (s *Server) passLeaseCall(ctx context.Context, operation hostapi.Operation, requested resource, pid int) error {
+func (s *Server) passLeaseCall(ctx context.Context, operation hostapi.Operation, requested resource, registered *owner) error {
 	if requested.LockspacePath != domainxml.LockspacePath {
 		return fmt.Errorf("the drainless lease server does not lock %.200q; set auto_disk_leases = 0 in qemu-lockd.conf, and use no other lease", requested.Key)
 	}
-	vmID, err := domainxml.ParseKey(requested.Key)
+	key, isReconnect := strings.CutPrefix(requested.Key, domainxml.ReconnectKeyPrefix)
+	vmID, err := domainxml.ParseKey(key)
 	if err != nil {
 		return err
 	}
-	return s.callAgent(ctx, hostapi.Request{Operation: operation, PID: pid, VMID: vmID})
+	if isReconnect {
+		operation = hostapi.Reconnect
+	}
+	err = s.callAgent(ctx, hostapi.Request{Operation: operation, PID: int(registered.PID), VMID: vmID})
+	if operation == hostapi.ReleaseLease && errors.Is(err, hostapi.ErrNoAnswer) {
+		return errors.Join(err, hostapi.CreatePauseMark(s.AgentSocketPath, registered.UUID))
+	} else if isReconnect {
+		return cmp.Or(err, errReconnected)
+	}
+	return err
 }
 
 func (s *Server) callAgent(ctx context.Context, request hostapi.Request) error {
