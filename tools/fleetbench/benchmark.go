@@ -152,17 +152,9 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 		return err
 	}
 
-	credentials, err := issueCredentials(b.getAuthorityDirectory(), b.credentialsDirectory, pki.RoleController, "seeder")
-	if err != nil {
-		return err
-	}
-	signer, err := credentials.GrantSigner()
-	if err != nil {
-		return err
-	}
 	b.printProgress("creating %d simulated hosts and their VMs", b.hostCount)
 	b.fleet = simhost.NewFleet(simhost.Config{
-		Seed: rand.Uint64(), Verifier: verifyInsecurely, Signer: signer, LinkLatency: linkLatency, StorageLatency: storageLatency, GetTransferTime: b.drawTransferTime,
+		Seed: rand.Uint64(), Verifier: verifyInsecurely, Signer: signInsecurely, LinkLatency: linkLatency, StorageLatency: storageLatency, GetTransferTime: b.drawTransferTime,
 		RebuildBytesPerSecond: realRebuildBytesPerSecond * b.timeScale,
 	})
 	if err := b.startProxies(plan); err != nil {

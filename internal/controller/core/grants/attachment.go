@@ -22,6 +22,11 @@ func (l *Ledger) surveyFirstDisk() {
 	}
 }
 
+// awaitsFirstDisk reports whether a survey of l would have to be repeated after the one that surveyFirstDisk has just started.
+func (l *Ledger) awaitsFirstDisk() bool {
+	return l.isDetachable() && l.isRestored() && l.set.ledgers[0].openSurvey != nil && l.set.ledgers[0].openSurvey.expectedHost != ""
+}
+
 // checkAttachment returns an error unless every copy of the disk's VM is known, and has the disks of the record. It has no effects.
 func (l *Ledger) checkAttachment() error {
 	first := l.set.ledgers[0]

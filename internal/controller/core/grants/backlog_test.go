@@ -98,7 +98,7 @@ func TestSurveysVerifyNoSignatureOfARecordedConfiguration(t *testing.T) {
 
 func TestOpenSurveysDoNotGrowWithTheFleet(t *testing.T) {
 	t.Parallel()
-	c := restoreAfterPowerCut(t, 140, 8)
+	c := restoreAfterPowerCut(t, 1040, 1)
 	segmentCount := len(coretest.ListRecords[*record.Disk](c)[0].Segments)
 	c.SwitchStores(nil, c.Stores)
 	c.WaitUntil("the store nodes have streams", func() bool { return c.Term.Sessions[c.Stores[0].Name] != 0 })
@@ -126,4 +126,64 @@ func TestOpenSurveysDoNotGrowWithTheFleet(t *testing.T) {
 		deliver()
 	}
 	waitForAllVMs(c, coretest.StateRunning)
+}
+
+func TestEachDiskOfALostVMIsSurveyedOnce(t *testing.T) {
+	c := restoreAfterPowerCut(t, 20, 2)
+	requestIDs := map[uint64]bool{}
+	for _, s := range c.Stores {
+		s.Start()
+	}
+	c.WaitUntil("the store nodes have streams", func() bool { return c.Term.Sessions[c.Stores[0].Name] != 0 })
+	session := c.Term.Sessions[c.Stores[0].Name]
+	receive := c.Term.Receivers[session]
+	c.Term.Receivers[session] = func(command proto.Message) {
+		if describe := command.(*nodepb.StoreCommand).GetDescribe(); describe != nil {
+			requestIDs[describe.RequestId] = true
+		}
+		receive(command)
+	}
+	startAllVMs(c)
+	waitForAllVMs(c, coretest.StateRunning)
+	require.Len(t, requestIDs, 20*2)
+}
+
+// The holder may have handed the VM on after the replicas have answered, and before it has.
+func TestSurveyIsRepeatedIfItsHolderAnswersLater(t *testing.T) {
+	for name, holderIndex := range map[string]int{"the recorded owner": 0, "another host": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := coretest.NewCluster(t, 1, 3, 3)
+			c.CreateVM("vm", "host-0")
+			c.StopAndWait("vm")
+			backup, holder := c.TakeMarkedBackup(), c.Hosts[holderIndex]
+			c.StartVM("vm", holder.Name)
+			holder.PowerOff()
+			c.RestoreEtcd(backup)
+			c.Sleep(10 * time.Second)
+			var heldCommands []func()
+			requestIDs := map[uint64]bool{}
+			for _, s := range c.Stores {
+				session := c.Term.Sessions[s.Name]
+				receive := c.Term.Receivers[session]
+				c.Term.Receivers[session] = func(command proto.Message) {
+					if describe := command.(*nodepb.StoreCommand).GetDescribe(); describe != nil {
+						requestIDs[describe.RequestId] = true
+					}
+					if heldCommands = append(heldCommands, func() { receive(command) }); holder.IsUp() {
+						receive(command)
+					}
+				}
+			}
+			coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Host: "host-2"})
+			c.Sleep(time.Second)
+			holder.Start()
+			c.Sleep(time.Second)
+			require.Len(t, requestIDs, 1)
+			for _, deliver := range heldCommands {
+				deliver()
+			}
+			c.WaitForVMState("vm", coretest.StateRunning)
+			require.Len(t, requestIDs, 2)
+		})
+	}
 }

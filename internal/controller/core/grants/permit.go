@@ -81,7 +81,7 @@ func (l *Ledger) applyDecision(purpose Purpose) error {
 		facts.AwaitsVoter = l.disk.FindUnconfirmedVoter() != ""
 	}
 	decision := facts.Decide(purpose)
-	if decision.NeedsSurvey {
+	if decision.NeedsSurvey && !l.awaitsFirstDisk() {
 		if l.startSurvey(facts.ExcludedScope); l.openSurvey == nil {
 			return l.applyDecision(purpose) // No replica is connected, so the survey has ended.
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"drainless/internal/controller/core/segments"
+	"drainless/internal/rpc/vdisk"
 )
 
 const (
@@ -39,6 +40,8 @@ type holderSurvey struct {
 	endTime time.Time
 	// excludedScope is Facts.ExcludedScopeAtSurvey.
 	excludedScope Scope
+	// expectedHost, unless it is empty, is the only holder that excludedScope covers.
+	expectedHost string
 }
 
 func (survey *holderSurvey) getResult() SurveyResult {
@@ -78,6 +81,7 @@ func (l *Ledger) startSurvey(excludedScope Scope) {
 		return
 	}
 	started := &holderSurvey{excludedScope: excludedScope}
+	l.expectLastOwner(started)
 	l.openSurvey = started
 	if l.manager.surveyedSegmentCount < maxRequestedSegmentCount {
 		l.sendSurvey(started, false)
@@ -89,6 +93,28 @@ func (l *Ledger) startSurvey(excludedScope Scope) {
 			l.sendSurvey(started, true)
 		}
 	})
+}
+
+// expectLastOwner saves a survey for each disk of a lost fleet. A first survey only names the holders
+// that must have answered before the next, and nearly always that is the host on which the VM has ended.
+func (l *Ledger) expectLastOwner(started *holderSurvey) {
+	hasSeenGrant := l.lastSurvey != nil && (l.lastSurvey.HighestGrantNumber > 0 || len(l.lastSurvey.Grants) > 0)
+	if hasSeenGrant || !l.isRestored() || l.set == nil || l.set.record.IsActive || l.set.record.Owner == nil {
+		return
+	}
+	owner := l.set.record.Owner
+	expected := &segments.Survey{Grants: []vdisk.Grant{{Number: owner.GrantNumber, Host: owner.Host}}}
+	if scope := l.findUser(expected).getExcludedScope(); scope >= max(started.excludedScope, RecordedVM) {
+		started.expectedHost, started.excludedScope = owner.Host, scope
+	}
+}
+
+// hasUnexpectedGrant reports whether survey has a grant that the answers before its start may not cover.
+func (l *Ledger) hasUnexpectedGrant(survey *segments.Survey, expectedHost string) bool {
+	if expectedHost == "" {
+		return l.lastSurvey != nil && survey.HighestGrantNumber > l.lastSurvey.HighestGrantNumber
+	}
+	return survey.HighestGrantNumber > l.getRecordedNumber() || slices.ContainsFunc(survey.Grants, func(grant vdisk.Grant) bool { return grant.Host != expectedHost })
 }
 
 // sendSurvey queues the ledger and its VM at the survey's end, unless that precedes its return and isAsynchronous is false.
@@ -114,7 +140,7 @@ func (l *Ledger) sendSurvey(started *holderSurvey, isAsynchronous bool) {
 
 func (l *Ledger) finishSurvey(survey *segments.Survey, err error) {
 	ended := l.openSurvey
-	if l.lastSurvey != nil && survey.HighestGrantNumber > l.lastSurvey.HighestGrantNumber {
+	if l.hasUnexpectedGrant(survey, ended.expectedHost) {
 		ended.excludedScope = NoVM
 	}
 	ended.Survey, ended.err, ended.endTime = survey, err, l.config.Clock.Now()
