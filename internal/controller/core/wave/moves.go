@@ -188,7 +188,7 @@ func (w *Wave) selectSource() *Host {
 func (s *Scheduler) startReadyAttempts(w *Wave) {
 	for w.isRunning() && w.getOpenCount() < int(w.Concurrency) {
 		source := w.selectSource()
-		if source == nil || s.waitForFleetSlot(w) || s.waitForSurveySlot(w, source.readyVMs[0]) {
+		if source == nil || s.waitForFleetSlot(w) || s.waitForSurveySlot(w, source.readyVMs[0]) || s.waitForStartRate(w) {
 			return
 		}
 		v := source.readyVMs[0]

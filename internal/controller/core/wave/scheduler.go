@@ -9,6 +9,7 @@ import (
 	"log/slog"
 
 	"github.com/tidwall/btree"
+	"golang.org/x/time/rate"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
@@ -58,6 +59,7 @@ type Scheduler struct {
 	occupiedSlotCount int
 	// surveyLimitedWaves wait for the end of a survey of holders.
 	surveyLimitedWaves []*Wave
+	startLimit         *rate.Limiter
 	// hasQEMUVMs is set once a QEMU VM has had a host in this term.
 	hasQEMUVMs bool
 	// guardedMembers have the unsaved changes of guardEndedMember.
@@ -73,7 +75,7 @@ type Service struct{ scheduler *Scheduler }
 // NewScheduler returns a scheduler without hosts, VMs or waves.
 func NewScheduler(config Config) *Scheduler {
 	s := &Scheduler{config: config, environment: config.Environment, clock: config.Clock, writes: config.Writes, machines: config.Machines, requests: config.Requests, groups: map[string]*antiAffinityGroup{}}
-	s.fleet = placement.NewFleet(s.getRestrictions)
+	s.fleet, s.startLimit = placement.NewFleet(s.getRestrictions), rate.NewLimiter(attemptsPerSecond, attemptBurst)
 	return s
 }
 

@@ -11,6 +11,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/admission"
 	"drainless/internal/controller/core/ownership"
+	"drainless/internal/controller/core/timers"
 	"drainless/internal/controller/core/workqueue"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
@@ -42,6 +43,8 @@ type Wave struct {
 	stored *record.Wave
 	writes *writes.Group
 	workqueue.Entry
+	// startAlarm queues it after waitForStartRate.
+	startAlarm timers.Alarm
 
 	// hosts are those that remain to be emptied.
 	hosts btree.Map[string, *Host]
