@@ -45,7 +45,9 @@ func TestInputsThatNeedSeveralStepsAreAllApplied(t *testing.T) {
 			case stream.toLeader <- &relay.Batch{}: // The keepalive.
 			default:
 			}
-			current.Inspect(func(_ *core.Core, status *apiv1.ClusterStatus) { isReached = status.ConnectedHostCount == expectedCount })
+			current.Inspect(func(_ *core.Core, status *apiv1.ClusterStatus) {
+				isReached = status.ConnectedHostCount == expectedCount
+			})
 			return isReached
 		}, time.Minute, time.Millisecond)
 	}
