@@ -28,7 +28,7 @@ const (
 	DefaultMaxRebuilds      = 16
 	DefaultMaxMigrations    = 5000
 	DefaultAttemptTimeout   = time.Hour
-	DefaultEtcdQuotaBytes   = 8 << 30
+	DefaultEtcdQuotaBytes   = 16 << 30
 )
 
 // Config is the configuration of one controller process.

@@ -38,7 +38,7 @@ const (
 	usedStoreShare    = 0.6
 	seededGrantNumber = 2
 	// seededQuotaBytes is the default of --etcd-quota.
-	seededQuotaBytes = 8 << 30
+	seededQuotaBytes = 16 << 30
 )
 
 var vmGibibytes = []uint64{2, 2, 2, 4, 4, 4, 4, 8, 8, 16, 32}

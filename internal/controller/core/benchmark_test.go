@@ -182,6 +182,7 @@ func (f *benchmarkFleet) reportSnapshots(running *core.Core) (duration time.Dura
 				heartbeat.Snapshots = append(heartbeat.Snapshots, diskplan.BuildSnapshotReport(random, segment.diskID, segment.index, cutIDs))
 			}
 		}
+		heartbeat.PackSnapshots()
 		duration += measureDuration(func() {
 			running.HandleStoreHeartbeat(name, heartbeat)
 			running.Settle()

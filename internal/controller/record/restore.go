@@ -29,7 +29,9 @@ func MarkRestored(value Record) bool {
 		value.AwaitedIncarnation = cmp.Or(value.AwaitedIncarnation, value.MountedIncarnation, value.Position.GetIncarnation())
 		value.MayHaveMissedRecovery = true
 	case *Snapshot:
+		wasRestored := value.IsRestored
 		value.IsRestored = true
+		return !wasRestored
 	case *Tombstone:
 		// The records of an earlier backup may have used the absent replicas since.
 		wasRestored := value.IsRestored

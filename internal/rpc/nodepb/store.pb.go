@@ -431,6 +431,8 @@ type StoreHeartbeat struct {
 	SlowPeers []string `protobuf:"bytes,11,rep,name=slow_peers,json=slowPeers,proto3" json:"slow_peers,omitempty"`
 	// The replicas whose snapshots have changed since the previous message. After each AdmitStore, all that have any.
 	Snapshots []*SnapshotReport `protobuf:"bytes,60,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// More of snapshots, as words. See packedsnapshots.go.
+	PackedSnapshots []uint64 `protobuf:"fixed64,62,rep,packed,name=packed_snapshots,json=packedSnapshots,proto3" json:"packed_snapshots,omitempty"`
 	// Every task that runs, and those that have ended since the previous message.
 	Tasks []*TaskReport `protobuf:"bytes,61,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// The longest time for which an open connection from a host has received nothing. An idle one receives a ping every 5 s.
@@ -551,6 +553,13 @@ func (x *StoreHeartbeat) GetSlowPeers() []string {
 func (x *StoreHeartbeat) GetSnapshots() []*SnapshotReport {
 	if x != nil {
 		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *StoreHeartbeat) GetPackedSnapshots() []uint64 {
+	if x != nil {
+		return x.PackedSnapshots
 	}
 	return nil
 }
@@ -2076,6 +2085,8 @@ type AdmitStore struct {
 	IsRolledBack bool `protobuf:"varint,1,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// The controller answers SegmentReport.is_unverified. Otherwise an unverified replica serves copies.
 	CanVerifyReplicas bool `protobuf:"varint,20,opt,name=can_verify_replicas,json=canVerifyReplicas,proto3" json:"can_verify_replicas,omitempty"`
+	// The controller reads StoreHeartbeat.packed_snapshots.
+	TakesPackedSnapshots bool `protobuf:"varint,60,opt,name=takes_packed_snapshots,json=takesPackedSnapshots,proto3" json:"takes_packed_snapshots,omitempty"`
 	// The controller answers SegmentReport.awaited_grant_number. Otherwise the node waits for no owner.
 	CanReleaseOwners bool `protobuf:"varint,2,opt,name=can_release_owners,json=canReleaseOwners,proto3" json:"can_release_owners,omitempty"`
 	// The controller answers SegmentReport.damaged_block_count, and keeps the former replicas meanwhile.
@@ -2133,6 +2144,13 @@ func (x *AdmitStore) GetIsRolledBack() bool {
 func (x *AdmitStore) GetCanVerifyReplicas() bool {
 	if x != nil {
 		return x.CanVerifyReplicas
+	}
+	return false
+}
+
+func (x *AdmitStore) GetTakesPackedSnapshots() bool {
+	if x != nil {
+		return x.TakesPackedSnapshots
 	}
 	return false
 }
@@ -3072,7 +3090,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x0fcan_probe_hosts\x18[ \x01(\bR\rcanProbeHosts\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xa3\x05\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xce\x05\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -3091,7 +3109,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x12\x1d\n" +
 	"\n" +
 	"slow_peers\x18\v \x03(\tR\tslowPeers\x12:\n" +
-	"\tsnapshots\x18< \x03(\v2\x1c.drainless.v1.SnapshotReportR\tsnapshots\x12.\n" +
+	"\tsnapshots\x18< \x03(\v2\x1c.drainless.v1.SnapshotReportR\tsnapshots\x12)\n" +
+	"\x10packed_snapshots\x18> \x03(\x06R\x0fpackedSnapshots\x12.\n" +
 	"\x05tasks\x18= \x03(\v2\x18.drainless.v1.TaskReportR\x05tasks\x12&\n" +
 	"\x0fhost_silence_ns\x18F \x01(\x04R\rhostSilenceNs\x12>\n" +
 	"\rhost_contacts\x18[ \x03(\v2\x19.drainless.v1.HostContactR\fhostContactsB\r\n" +
@@ -3225,11 +3244,12 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x11revocation_digest\x184 \x01(\x06R\x10revocationDigest\x12\x1f\n" +
 	"\vprobed_host\x18Z \x01(\tR\n" +
 	"probedHostB\x06\n" +
-	"\x04body\"\xc3\x03\n" +
+	"\x04body\"\xf9\x03\n" +
 	"\n" +
 	"AdmitStore\x12$\n" +
 	"\x0eis_rolled_back\x18\x01 \x01(\bR\fisRolledBack\x12.\n" +
-	"\x13can_verify_replicas\x18\x14 \x01(\bR\x11canVerifyReplicas\x12,\n" +
+	"\x13can_verify_replicas\x18\x14 \x01(\bR\x11canVerifyReplicas\x124\n" +
+	"\x16takes_packed_snapshots\x18< \x01(\bR\x14takesPackedSnapshots\x12,\n" +
 	"\x12can_release_owners\x18\x02 \x01(\bR\x10canReleaseOwners\x127\n" +
 	"\x18can_list_former_replicas\x18\n" +
 	" \x01(\bR\x15canListFormerReplicas\x12I\n" +

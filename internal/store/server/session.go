@@ -42,6 +42,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	defer tasks.Close()
 	var heartbeatTime time.Time
 	var probedHosts []string
+	var packsSnapshots bool
 	for {
 		select {
 		case err := <-receiveErrors:
@@ -51,6 +52,9 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 		case command := <-commands:
 			if err := session.ApplyCommand(command); err != nil {
 				return err
+			}
+			if admission := command.GetAdmit(); admission != nil {
+				packsSnapshots = admission.TakesPackedSnapshots
 			}
 			if tasks.ApplyCommand(ctx, command); command.ProbedHost != "" {
 				probedHosts = sliceset.Add(probedHosts, command.ProbedHost)
@@ -68,7 +72,9 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			for _, name := range probedHosts {
 				heartbeat.HostContacts = append(heartbeat.HostContacts, d.hostLinks.getContact(name))
 			}
-			probedHosts = nil
+			if probedHosts = nil; packsSnapshots {
+				heartbeat.PackSnapshots()
+			}
 			if err := stream.Send(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: heartbeat}}); err != nil {
 				return err
 			}

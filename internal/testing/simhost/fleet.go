@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"drainless/internal/rpc/nodelink"
@@ -70,11 +71,32 @@ func (f *Fleet) ConnectHost(ctx context.Context, config nodelink.Config, h *Host
 // ConnectStore is ConnectHost for a store node.
 func (f *Fleet) ConnectStore(ctx context.Context, config nodelink.Config, s *Store) error {
 	return nodelink.Run(ctx, config, nodelink.OpenStore, func(ctx context.Context, stream nodelink.StoreStream) error {
-		return serveStream(ctx, f, s, stream, func() error {
+		return serveStream(ctx, f, s, &packingStream{StoreStream: stream}, func() error {
 			f.Update(func(*World) { s.SendHeartbeat() })
 			return nil
 		})
 	})
+}
+
+// packingStream packs the snapshot reports as a real node does, without the mutex of the Fleet.
+type packingStream struct {
+	nodelink.StoreStream
+	packsSnapshots atomic.Bool
+}
+
+func (s *packingStream) Recv() (*nodepb.StoreCommand, error) {
+	command, err := s.StoreStream.Recv()
+	if admission := command.GetAdmit(); admission != nil {
+		s.packsSnapshots.Store(admission.TakesPackedSnapshots)
+	}
+	return command, err
+}
+
+func (s *packingStream) Send(message *nodepb.StoreMessage) error {
+	if heartbeat := message.GetHeartbeat(); heartbeat != nil && s.packsSnapshots.Load() {
+		heartbeat.PackSnapshots()
+	}
+	return s.StoreStream.Send(message)
 }
 
 func serveStream[Message, Command any](ctx context.Context, f *Fleet, simulated node[Message, Command], stream nodelink.Stream[Message, Command], sendHeartbeat func() error) error {

@@ -332,6 +332,9 @@ func (c *Cluster) connectNodes() {
 				}
 				c.ConnectStore(s.Name, session, hello)
 			} else {
+				if session%2 == 0 {
+					message.GetHeartbeat().PackSnapshots()
+				}
 				c.HandleStoreHeartbeat(s.Name, message.GetHeartbeat())
 			}
 		})

@@ -171,7 +171,7 @@ func (s *Store) getLastAdmittedBoot() uint64 {
 }
 
 func (m *Manager) sendAdmission(session uint64, admission *nodepb.AdmitStore) {
-	admission.CanReleaseOwners, admission.CanListFormerReplicas, admission.CanVerifyReplicas = true, true, true
+	admission.CanReleaseOwners, admission.CanListFormerReplicas, admission.CanVerifyReplicas, admission.TakesPackedSnapshots = true, true, true, true
 	m.config.Send(session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admission}})
 }
 
@@ -227,9 +227,7 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 	if m.getTimeSince(s.positionSaveTime) >= positionSaveInterval {
 		m.saveChangedPosition(s)
 	}
-	for _, report := range heartbeat.Snapshots {
-		m.applySnapshotReport(report)
-	}
+	heartbeat.VisitSnapshotReports(func(_ int, report *nodepb.SnapshotReport) { m.applySnapshotReport(report) })
 	m.setHeartbeat(s, &nodepb.StoreHeartbeat{
 		CapacityBytes: heartbeat.CapacityBytes, UsedBytes: heartbeat.UsedBytes, LiveBytes: heartbeat.LiveBytes,
 		StaleWriteCount: heartbeat.StaleWriteCount, RepairedBlockCount: heartbeat.RepairedBlockCount,

@@ -16,7 +16,7 @@ type diskReports struct {
 	// encoded is a sequence of replicas. Each has its session's number, its segment's index and the length of its body, and then the body:
 	// retained_bytes, current_bytes, and for each cut its index in cutIDs times two plus has_manifest, and exclusive_bytes. All are varints.
 	encoded []byte
-	// areCutsSettled is set while Manager.isCutSettled is true for all of cutIDs.
+	// areCutsSettled is set only while Manager.isCutSettled is true for all of cutIDs.
 	areCutsSettled bool
 }
 

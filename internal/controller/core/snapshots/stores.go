@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"drainless/internal/controller/core/segments"
@@ -88,14 +89,8 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 	s.usedBytes, s.capacityBytes, s.isFull = heartbeat.GetLiveBytes(), heartbeat.CapacityBytes, heartbeat.IsFull
 	s.hasReported = m.config.Clock.IsDeadlineReached(s.reportTime)
 	m.sendEarlierManifests(s)
-	if len(heartbeat.Snapshots)+len(heartbeat.Tasks) == 0 {
-		return
-	}
-	for _, report := range heartbeat.Snapshots {
-		if report.Index < vdisk.MaxSegmentCount {
-			m.applyReport(s, report)
-			m.config.Writes.Flush()
-		}
+	if len(heartbeat.Snapshots)+len(heartbeat.PackedSnapshots) > 0 {
+		m.applyReports(s, heartbeat)
 	}
 	for _, report := range heartbeat.Tasks {
 		if t := s.tasks[report.Id]; t != nil {
@@ -105,21 +100,50 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 	}
 }
 
-func (m *Manager) applyReport(s *storeSession, report *nodepb.SnapshotReport) {
-	diskID := report.DiskId
-	reports := m.reports[diskID]
-	if reports == nil {
-		reports = &diskReports{}
-		m.reports[diskID] = reports
+// applyReports first stores all reports, in parallel, and then takes the steps that a few of them need.
+func (m *Manager) applyReports(s *storeSession, heartbeat *nodepb.StoreHeartbeat) {
+	needsStep := make([]bool, heartbeat.CountSnapshotReports())
+	var addedReports sync.Map
+	heartbeat.VisitSnapshotReports(func(index int, report *nodepb.SnapshotReport) {
+		if report.Index >= vdisk.MaxSegmentCount {
+			return
+		}
+		reports := m.reports[report.DiskId]
+		if reports == nil {
+			added, _ := addedReports.LoadOrStore(report.DiskId, &diskReports{})
+			reports = added.(*diskReports)
+		}
+		reports.setReport(m.sessions, s, report)
+		needsStep[index] = !m.isReportSettled(reports, report) || report.Index == 0 && !s.takesManifests
+	})
+	for diskID, added := range addedReports.Range {
+		m.reports[diskID.(uint64)] = added.(*diskReports)
 	}
+	for report := range heartbeat.IterateSnapshotReports() {
+		if needsStep[0] {
+			m.reconcileReport(s, report)
+			m.config.Writes.Flush()
+		}
+		needsStep = needsStep[1:]
+	}
+}
+
+// isReportSettled reports whether report, which reports has, lists only and all its cuts, and needs no step. It changes only reports.
+func (m *Manager) isReportSettled(reports *diskReports, report *nodepb.SnapshotReport) bool {
+	if len(report.Snapshots) == 0 || len(report.Snapshots) != len(reports.cutIDs) ||
+		report.Index == 0 && slices.ContainsFunc(report.Snapshots, func(listed *nodepb.SnapshotSpace) bool { return !listed.HasManifest }) {
+		return false
+	}
+	if !reports.areCutsSettled {
+		reports.areCutsSettled = !slices.ContainsFunc(reports.cutIDs, func(cutID uint64) bool { return !m.isCutSettled(report.DiskId, cutID) })
+	}
+	return reports.areCutsSettled
+}
+
+func (m *Manager) reconcileReport(s *storeSession, report *nodepb.SnapshotReport) {
+	diskID := report.DiskId
 	if !s.takesManifests && report.Index == 0 {
 		s.earlierDiskIDs[diskID] = true
-	}
-	reports.setReport(m.sessions, s, report)
-	// A new leader gets a report of every replica, and this spares it a lookup of each cut.
-	if reports.areCutsSettled && len(report.Snapshots) == len(reports.cutIDs) &&
-		(report.Index != 0 || !slices.ContainsFunc(report.Snapshots, func(listed *nodepb.SnapshotSpace) bool { return !listed.HasManifest })) {
-		return
 	}
 	m.adoptManifests(report)
 	var deletedIDs []uint64
@@ -128,19 +152,22 @@ func (m *Manager) applyReport(s *storeSession, report *nodepb.SnapshotReport) {
 			deletedIDs = append(deletedIDs, listed.Id)
 		} else if known := m.byCutID[listed.Id]; known != nil && known.IsRestored && known.IsReady {
 			writes.Set(m.config.Writes, known.Snapshot, &known.IsRestored, m.mayBeDeleted(known))
-		} else {
+		} else if m.isCutReported(diskID, listed.Id) { // A later report of the heartbeat may lack it.
 			m.addUnknownCut(listed.Id, diskID)
 		}
 	}
 	m.sendDeletion(s, diskID, deletedIDs...)
 	m.reconcileManifests(s, report)
+	reports := m.reports[diskID]
+	if reports == nil {
+		return
+	}
 	for _, cutID := range reports.cutIDs {
 		m.dropUnreportedCut(cutID)
 	}
 	if reports.dropUnlistedCuts(m.sessions); len(reports.cutIDs) == 0 {
 		delete(m.reports, diskID)
 	}
-	reports.areCutsSettled = !slices.ContainsFunc(reports.cutIDs, func(cutID uint64) bool { return !m.isCutSettled(diskID, cutID) })
 }
 
 // isCutSettled reports whether no report of the cut has an effect, unless it lacks the manifest. Only deleteCut and RemoveDisk end that.
@@ -158,16 +185,17 @@ func (m *Manager) dropUnreportedCut(cutID uint64) {
 
 // addUnknownCut shows a cut without a record to the operator, who alone may delete it. Nothing proves that it was confirmed.
 func (m *Manager) addUnknownCut(cutID, diskID uint64) {
-	s, name := m.byCutID[cutID], "unknown-"+vdisk.SnapshotID(cutID).String()
+	s := m.byCutID[cutID]
+	if s != nil && !s.isUnknown {
+		return
+	}
+	name := "unknown-" + vdisk.SnapshotID(cutID).String()
 	if s == nil {
 		if _, isTaken := m.byName.Get(name); isTaken || cutID == 0 {
 			return
 		}
 		s = &snapshot{Snapshot: &record.Snapshot{Id: cutID, CutId: cutID, Name: name}, isUnknown: true}
 		m.addSnapshot(s)
-	}
-	if !s.isUnknown {
-		return
 	}
 	// Others may have listed it while it had a record or a tombstone.
 	for report := range m.iterateReports(diskID) {
