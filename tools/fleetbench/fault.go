@@ -80,6 +80,7 @@ func (b *benchmark) printFailovers(ctx context.Context, result *waveResult, kill
 		delay := result.transfers[max(first, 0)].start.Sub(kill.start)
 		refill := result.transfers[min(first+b.getConcurrency()/2, len(result.transfers)-1)].start.Sub(kill.start)
 		b.printTarget(first >= 0 && delay <= 5*time.Second, "from a kill to the next pre-copy on a host", "%.2f s (%.2f s to %d of them)", delay.Seconds(), refill.Seconds(), b.getConcurrency()/2)
+		printFigure("of which until the first new attempt", "%.2f s", time.Unix(0, result.migrations[index].StartUnixNs).Sub(kill.start).Seconds())
 	}
 	return b.waitForAllNodes(ctx)
 }
