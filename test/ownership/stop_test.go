@@ -102,3 +102,20 @@ func TestStopOutlastsRestartsOfTheAgentAndTheController(t *testing.T) {
 	c.waitForState("db", apiv1.VmState_VM_STATE_STOPPED)
 	require.Empty(t, c.listGuestPIDs())
 }
+
+func TestStoreNodeFencesADiskThatLeavesAfterAConfirmation(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	for _, line := range []string{"disk create logs --size 64MiB", "vm stop db", "vm attach db logs --overwrite", "vm start db --host host-0"} {
+		c.runLine(line)
+	}
+	c.powerOffHost("host-0")
+	c.runLine("host confirm-down host-0")
+	c.runLine("vm stop db")
+	stopped := c.waitForState("db", apiv1.VmState_VM_STATE_STOPPED)
+	c.runLine("vm detach db logs")
+	// The task has released its grant, so the disk can get a user at once.
+	c.runLine("vm attach db logs --overwrite")
+	c.runLine("vm start db")
+	require.Equal(t, stopped.GrantNumber+2, c.waitForState("db", apiv1.VmState_VM_STATE_RUNNING).GrantNumber, "the fence takes one grant")
+	c.requireProgress("db")
+}

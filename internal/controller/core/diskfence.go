@@ -44,7 +44,7 @@ func (c *Core) ensureDiskFenced(d *disk) bool {
 	if f.task != nil {
 		hasEnded, err := f.task.GetResult()
 		switch {
-		case f.task.GetGrantNumber() < v.Owner.GetGrantNumber(): // The VM has run since.
+		case f.task.GetGrantNumber() != v.LastGrantNumber: // A copy may have started since.
 		case !hasEnded:
 			return false
 		case err == nil:

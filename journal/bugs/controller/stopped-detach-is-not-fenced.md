@@ -10,4 +10,4 @@
 
 **Cost.** Such a detachment takes one grant number and needs the disk's quorum, or `disk recover`. It applies once every store node has the feature `fence-tasks`.
 
-**Tests.** `TestDiskThatLeavesAfterAFalseConfirmationIsFenced` and `TestPendingDetachmentIsFencedOnceItsVMIsStoppedAndItsDiskHasAQuorum`.
+**Tests.** `TestStoreNodeFencesADiskThatLeavesAfterAConfirmation`, `TestDiskThatLeavesAfterAFalseConfirmationIsFenced` and `TestPendingDetachmentIsFencedOnceItsVMIsStoppedAndItsDiskHasAQuorum`.

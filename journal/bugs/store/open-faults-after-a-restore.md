@@ -14,7 +14,7 @@ Two recoveries from two restores of one backup get one generation, if the operat
 | Count the confirmations in the nodes' positions | It helps only if a node that followed the lost records is present, and needs a new field in every position. |
 | With that bit, skip past the rival's version, and then drop its replicas | It closes that case only if the nodes return before the next confirmation, and not if the first records have recovered the disk twice. |
 
-A fix needs a wider generation, which is in every token and request. Without one, none exists: after a third restore of the same backup, the leader meets two signed chains with one generation and one recovery grant, and has no record of either. Swapping the order of the two recoveries gives it the same inputs.
+A fix needs a wider generation, which is in every token and request. With today's tokens none exists: after a third restore of the same backup, the leader meets two signed chains with one generation and one recovery grant, and has no record of either. Swapping the order of the two recoveries gives it the same inputs.
 The operator's confirmation has stated that the first recovery's nodes were up, and [the limits](../../../docs/guarantees.md#limits) say what follows if that is false.
 
 **Test.** `TestRecoveriesFromTwoRestoresOfOneBackupGetDifferentGenerations` is expected to fail.
