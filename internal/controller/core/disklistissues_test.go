@@ -113,3 +113,25 @@ func TestStartAfterARestoreEndsACopyThatHasLostItsSecondDisk(t *testing.T) {
 	require.Greater(t, c.GetVM("vm").GrantNumber, attached.GrantNumber)
 	c.RequireRunningHosts(attached, c.GetVM("vm").Host)
 }
+
+func TestBackupOfAnEarlierReleaseBootsNoSecondCopyBesideAHostThatItLacks(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	c.StopAndWait("vm")
+	backup := c.TakeSnapshot()
+	delete(backup, (&record.Feature{Name: feature.Records5.Name}).GetKey())
+	delete(backup, (&record.Host{Name: "host-1"}).GetKey())
+	_, err := attachSpareDisk(c)
+	require.NoError(t, err)
+	coretest.RestartWithEditedRecords(c, func(v *record.Vm) { v.Spec.Disks = v.Spec.Disks[1:] })
+	vmID := c.StartVM("vm", "host-1").Spec.Id
+	c.Hosts[1].MayBeSuperseded = true // This test reports the second copy itself.
+	c.SetReachable(c.Hosts[1], false)
+	c.RestoreEtcd(backup)
+	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+	c.Sleep(20 * time.Second)
+	var violation error
+	if len(c.World.ListRunningHosts(vmID)) > 1 {
+		violation = errors.New("the VM runs twice")
+	}
+	knownissue.ExpectFailure(t, "old-backup-lacks-first-disk", violation)
+}
