@@ -26,15 +26,14 @@ const (
 	minHedgeDelay      = 2 * time.Millisecond
 	maxHedgeDelay      = 80 * time.Millisecond
 	hedgeLatencyFactor = 4
-	// slowReadLatency is the mean latency from which a read asks all three
-	// replicas at once, because a third message costs less than a hedge.
+	// maxHedgeCheckInterval bounds the time for which a read waits for a silent replica, whatever the latency has been.
+	maxHedgeCheckInterval = time.Second
+	// slowReadLatency is the mean latency from which a read asks all three replicas at once, while slowReadBudget lasts.
 	slowReadLatency = 20 * time.Millisecond
 	// avoidDuration is how long reads go elsewhere after a replica was late.
 	avoidDuration = 100 * time.Millisecond
 	// retryDelay separates the attempts at a replica that answered "unavailable".
 	retryDelay = 50 * time.Millisecond
-	// maxFullRetryDelay bounds the backoff of a write that a full node has refused.
-	maxFullRetryDelay = 500 * time.Millisecond
 	// watermarkDelay is how long a new watermark waits for a request to carry it.
 	watermarkDelay = 100 * time.Millisecond
 	// After idleWatermarkBurst watermarks without a request, a session sends one per idleWatermarkInterval.
@@ -76,7 +75,8 @@ type Client struct {
 	tickDeadline atomic.Int64
 
 	forwardedCount atomic.Uint64
-	readBudget     readBudget
+	// readBudget is earned by completed reads, and slowReadBudget only by time.
+	readBudget, slowReadBudget payloadBudget
 }
 
 // New returns a Client without attachments.

@@ -11,6 +11,11 @@ const (
 	maxSparseBlocks = 16
 	// maxSparseCost bounds the pending sparse operations of a disk, at 128 of one block.
 	maxSparseCost = 1 << 20
+	// guaranteedSparseCost is sparse whatever other disks do, while a disk has no bulk operation.
+	guaranteedSparseCost = 128 << 10
+	// sparsePoolCost bounds the other sparse operations on one link. It is well below the
+	// 4 MiB of waiting requests at which a node stops reading a connection.
+	sparsePoolCost = 2 * maxSparseCost
 )
 
 // priority selects one of a peer's queues of ready lanes.
@@ -29,10 +34,39 @@ func (op *operation) getCost() int { return wire.GetCost(op.blockCount, true) }
 // were, their longer latency could keep it busy after its burst.
 func (s *session) classifyOperation(op *operation) {
 	op.class = priorityBulk
-	if op.blockCount <= maxSparseBlocks && s.pendingCosts[prioritySparse]+op.getCost() <= maxSparseCost {
+	switch sparseCost := s.pendingCosts[prioritySparse] + op.getCost(); {
+	case op.blockCount > maxSparseBlocks || sparseCost > maxSparseCost:
+	case sparseCost <= guaranteedSparseCost && s.pendingCosts[priorityBulk] == 0:
 		op.class = prioritySparse
+	case op.fitsSparsePools():
+		op.class, op.isPooled = prioritySparse, true
+		op.chargeSparsePools(1)
 	}
 	s.pendingCosts[op.class] += op.getCost()
+}
+
+// fitsSparsePools lets a disk hold as much of each link's pool as is free, so busy disks converge to equal shares.
+func (op *operation) fitsSparsePools() bool {
+	for slot := range op.segment.dataSlots.iterate {
+		if l := op.segment.members[slot].lane; l.pooledCost+int64(op.getCost()) > sparsePoolCost-l.peer.pooledCost.Load() {
+			return false
+		}
+	}
+	return true
+}
+
+// chargeSparsePools adds the cost of a pooled operation to its members' links, or subtracts it if sign is -1.
+func (op *operation) chargeSparsePools(sign int64) {
+	if op.isPooled {
+		for slot := range op.segment.dataSlots.iterate {
+			op.segment.members[slot].lane.addPooledCost(sign * int64(op.getCost()))
+		}
+	}
+}
+
+func (l *lane) addPooledCost(delta int64) {
+	l.pooledCost += delta
+	l.peer.pooledCost.Add(delta)
 }
 
 func (p *peer) pushReadyLane(l *lane, class priority) {

@@ -115,9 +115,9 @@ func (s *session) newOperation(seg *segment, firstBlock uint64, blockCount uint3
 	return op
 }
 
-// sendOperation queues op for every member that it does not omit.
+// sendOperation queues op for every member that it does not omit, and from which it is not withheld.
 func sendOperation(op *operation) {
-	for slot := range op.getAwaitedSlots().iterate {
+	for slot := range (op.getAwaitedSlots() &^ op.withheld).iterate {
 		op.segment.members[slot].lane.enqueue(&op.sends[slot])
 	}
 }
@@ -127,6 +127,8 @@ func (s *session) retireOperation(op *operation) {
 	op.isFinished, op.request, op.split = true, nil, nil
 	op.order.unlink()
 	s.pendingCosts[op.class] -= op.getCost()
+	op.chargeSparsePools(-1)
+	op.isPooled = false
 	if op.isRedundant {
 		s.redundantBlocks -= op.blockCount
 	}
@@ -134,6 +136,10 @@ func (s *session) retireOperation(op *operation) {
 		s.attachment.client.readBudget.recordCompletion(op.blockCount)
 	}
 	s.latency.recordSample(op.kind, s.now-op.sendTime)
+	// A member that has refused the write copies it from its peers.
+	for slot := range (op.withheld &^ op.refused).iterate {
+		op.segment.members[slot].lane.enqueue(&op.sends[slot])
+	}
 	for slot := range op.sends {
 		if send := &op.sends[slot]; send.isLinked() && (op.kind == wire.KindRead || !op.segment.members[slot].lane.keepTrailing(op)) {
 			send.unlink()

@@ -29,6 +29,8 @@ type lane struct {
 	// queues have the unsent operations of each class. They are empty unless the link is up.
 	queues        [priorityCount]operationList
 	trailingBytes int64
+	// pooledCost is the cost of the unfinished operations that count in the link's sparse pool.
+	pooledCost int64
 	// deficitBytes is what remains of each queue's turn. It is negative after a large write.
 	deficitBytes [priorityCount]int
 	// avoidUntil is the time until which reads prefer another node's payload.
@@ -94,6 +96,7 @@ func (l *lane) abandonQueue() {
 		l.queues[class].reset()
 	}
 	l.addTrailingBytes(-l.trailingBytes)
+	l.addPooledCost(-l.pooledCost)
 }
 
 func (l *lane) collectControl(batch []wire.Message) []wire.Message {

@@ -20,6 +20,8 @@ type latencyEstimate struct {
 	floor time.Duration
 	// readMean is a moving average. It is zero until a read has finished.
 	readMean time.Duration
+	// typicalRead and readDeviation are slower averages, in which an outlier counts as if it were just overdue.
+	typicalRead, readDeviation time.Duration
 }
 
 func moveToward(estimate, sample time.Duration) time.Duration {
@@ -32,9 +34,13 @@ func (e *latencyEstimate) recordSample(kind wire.Kind, latency time.Duration) {
 	switch {
 	case kind != wire.KindRead:
 	case e.readMean == 0:
-		e.readMean = latency
+		e.readMean, e.typicalRead = latency, latency
 	default:
+		const weightDivisor = 32
 		e.readMean = moveToward(e.readMean, latency)
+		difference := min(latency, e.getOverdueAge()) - e.typicalRead
+		e.typicalRead += difference / weightDivisor
+		e.readDeviation += (difference.Abs() - e.readDeviation) / weightDivisor
 	}
 }
 
@@ -48,4 +54,10 @@ func (e *latencyEstimate) getRedundancyLimit() uint32 {
 
 func (e *latencyEstimate) getHedgeDelay() time.Duration {
 	return min(max(minHedgeDelay, hedgeLatencyFactor*e.readMean), maxHedgeDelay)
+}
+
+// getOverdueAge returns the age from which a read is late in comparison with the others. In a backlog all are slow, and none is overdue.
+func (e *latencyEstimate) getOverdueAge() time.Duration {
+	const deviationFactor, minMarginDivisor = 4, 16
+	return max(e.getHedgeDelay(), e.typicalRead+max(deviationFactor*e.readDeviation, e.typicalRead/minMarginDivisor))
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
 )
 
@@ -25,15 +26,14 @@ func (s *session) resendLostOperations(now time.Duration) {
 		return
 	}
 	s.lossDeadline = noDeadline
-	oldestTime, remainingCost := noDeadline, maxSparseCost
+	oldestTime := noDeadline
 	for _, op := range s.operations.all {
 		if !op.isActive || op.isFinished {
 			continue
 		}
 		oldestTime = min(oldestTime, op.startTime)
-		if now-op.sendTime >= s.latency.floor+wire.LossProbeInterval/2 && remainingCost > 0 && resendIfLost(op, now) {
+		if now-op.sendTime >= s.latency.floor+wire.LossProbeInterval/2 && resendIfLost(op, now) {
 			op.sendTime = now
-			remainingCost -= op.getCost()
 		}
 	}
 	if oldestTime != noDeadline {
@@ -46,8 +46,8 @@ func resendIfLost(op *operation, now time.Duration) (isResent bool) {
 	if op.class == priorityBulk {
 		otherClass = prioritySparse
 	}
-	for slot := range (op.getAwaitedSlots() &^ op.deferred).iterate {
-		if l := op.segment.members[slot].lane; l.state == linkUp && l.isConnectionBlocked(op.class, now) {
+	for slot := range (op.getAwaitedSlots() &^ (op.deferred | op.withheld)).iterate {
+		if l := op.segment.members[slot].lane; l.state == linkUp && l.isConnectionBlocked(op.class, now) && l.peer.permitRepetition(op, now) {
 			op.sends[slot].unlink()
 			l.queues[otherClass].pushBack(&op.sends[slot])
 			l.markReady(otherClass)
@@ -55,6 +55,12 @@ func resendIfLost(op *operation, now time.Duration) (isResent bool) {
 		}
 	}
 	return isResent
+}
+
+// permitRepetition spends the link's budget. A connection that a busy node has stopped
+// reading looks blocked too, and its backlog must not move ahead of the other one's requests.
+func (p *peer) permitRepetition(op *operation, now time.Duration) bool {
+	return p.repetitionBudget.spendBlocks(int64(op.getCost()/vdisk.BlockBytes), maxExtraBlocks-maxSparseCost/vdisk.BlockBytes, now)
 }
 
 // lossProbeResult is the result of a lane's latest wire.SplitLink.ProbeLoss.

@@ -60,3 +60,17 @@ func TestSlowNodeGetsNoRepetitionAndFewProbes(t *testing.T) {
 	require.Empty(t, unanswered.CollectBulk(h.batch))
 	require.InDelta(t, 20, link.probeCount, 10)
 }
+
+func TestConnectionThatStaysBlockedGetsFewRepetitions(t *testing.T) {
+	const writeCount = 60
+	h := newHarness(t)
+	unanswered, link := startWithUnansweredLink(h, writeCount)
+	link.isBlocked = true
+	repetitionCount := 0
+	for range time.Second / wire.LossProbeInterval {
+		h.runTicks(wire.LossProbeInterval)
+		repetitionCount += h.countMessages(unanswered.CollectBulk)[1]
+	}
+	require.GreaterOrEqual(t, repetitionCount, writeCount)
+	require.Less(t, repetitionCount, 3*writeCount)
+}

@@ -19,11 +19,16 @@ type operation struct {
 	isFinished bool
 	// isRedundant marks a read that counts in session.redundantBlocks.
 	isRedundant bool
+	// isPooled marks a sparse operation that counts in lane.pooledCost.
+	isPooled bool
 	// isLost marks a zero request that stores its blocks as lost instead.
 	isLost bool
 	// answered has the members that have replied under the current configuration,
 	// and deferred those that wait for a retry.
 	answered, deferred slotSet
+	// withheld has the members to which a write is sent only after older ones,
+	// and refused those that have refused it.
+	withheld, refused slotSet
 	// omitted has the member that a read has not asked yet, if there is one.
 	omitted slotSet
 	// dataRequested and dataAnswered track the payload of a read.
@@ -139,6 +144,7 @@ func (t *operationTable) freeIfUnqueued(op *operation) {
 	op.id += 1 << 32
 	op.isActive, op.isFinished, op.isRedundant, op.isLost = false, false, false, false
 	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered, op.repeated = 0, 0, 0, 0, 0, 0
+	op.withheld, op.refused = 0, 0
 	t.free = append(t.free, op)
 }
 

@@ -34,10 +34,14 @@ type peer struct {
 	closeDeadline time.Duration
 	// trailingBytes is the sum of lane.trailingBytes.
 	trailingBytes atomic.Int64
+	// pooledCost is the sum of lane.pooledCost.
+	pooledCost atomic.Int64
 	// echoExpiryTime is the time.Duration until which the latest answered echo counts for RenewProbe.
 	echoExpiryTime atomic.Int64
 	// replyTime is the time.Duration at which a session last got a reply from the node.
 	replyTime atomic.Int64
+	// repetitionBudget is earned by replies, and spent by resendIfLost.
+	repetitionBudget payloadBudget
 	// isBulkTurn belongs to the caller of Collect.
 	isBulkTurn bool
 
@@ -145,6 +149,7 @@ func (p *peer) deliverReplies(l *lane, replies []wire.Message) {
 			reply.Status = wire.StatusUnavailable
 		}
 	}
+	p.repetitionBudget.recordCompletion(uint32(len(replies)))
 	l.attachment.mutex.Lock()
 	if s := l.attachment.session; s != nil {
 		s.now = l.attachment.client.environment.Now()

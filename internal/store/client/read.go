@@ -27,21 +27,20 @@ func isZeroBlock(data []byte) bool { return bytes.Equal(data, zeroBlock[:]) }
 
 // startRead asks one replica for the payload and another for its versions. One
 // replica would not do: it may have missed the fence. See journal/decisions/read-quorum.md.
-// In a joint configuration it asks all for their versions. If storage is slow, or
-// its latency unknown, it asks all for the payload too while the readBudget lasts, so the fastest quorum decides.
+// In a joint configuration it asks all for their versions, as it does while the latency is unknown.
 func (s *session) startRead(op *operation) {
 	op.kind = wire.KindRead
 	slots, preferredCount := s.rankMembers(op)
 	op.dataRequested.add(slots[0])
-	isFast := s.latency.readMean > 0 && s.latency.readMean < slowReadLatency
-	if isFast && preferredCount >= vdisk.Quorum && op.segment.sharedSlots == 0 {
-		op.omitted.add(slots[vdisk.Quorum])
-		s.scheduleHedge(op)
-	}
-	if !isFast && op.blockCount <= maxRedundantReadBlocks && s.redundantBlocks+op.blockCount <= s.latency.getRedundancyLimit() &&
-		s.attachment.client.readBudget.spendBlocks((vdisk.ReplicaCount-1)*int64(op.blockCount), hedgeReserveBlocks, s.now) {
+	switch {
+	case s.permitRedundantRead(op):
 		op.isRedundant, op.dataRequested = true, op.segment.dataSlots
 		s.redundantBlocks += op.blockCount
+	case s.latency.readMean > 0:
+		if preferredCount >= vdisk.Quorum && op.segment.sharedSlots == 0 {
+			op.omitted.add(slots[vdisk.Quorum])
+		}
+		s.scheduleHedge(op)
 	}
 	sendOperation(op)
 }
@@ -69,6 +68,13 @@ func (s *session) rankMembers(op *operation) (slots [vdisk.ReplicaCount]int, pre
 		slices.SortStableFunc(slots[:], func(a, b int) int { return cmp.Compare(usableTimes[a], usableTimes[b]) })
 	}
 	return slots, preferredCount
+}
+
+// avoidMembers steers the next reads away from slots.
+func (seg *segment) avoidMembers(slots slotSet, now time.Duration) {
+	for slot := range slots.iterate {
+		seg.members[slot].lane.avoidUntil = now + avoidDuration
+	}
 }
 
 func (s *session) scheduleHedge(op *operation) {
@@ -114,7 +120,11 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 		testhook.MarkBranch("client.payload-stale")
 		s.hedgeRead(op, s.now)
 	case op.dataRequested != op.segment.dataSlots && !op.order.isLinked():
-		s.scheduleHedge(op)
+		if s.latency.readMean == 0 || s.now-op.sendTime < s.latency.getHedgeDelay() {
+			s.scheduleHedge(op)
+		} else {
+			s.checkLateRead(op, s.now)
+		}
 	}
 	if awaitsThirdVoter {
 		s.awaitThirdVoter(op, reply, missingIndex)
@@ -263,11 +273,8 @@ func (s *session) askOmittedMember(op *operation, now time.Duration) {
 	testhook.MarkBranch("client.third-replica-asked")
 	op.order.unlink()
 	if op.answered != 0 {
-		lateSlots := op.segment.dataSlots &^ (op.omitted | op.answered)
-		for slot := range lateSlots.iterate {
-			op.segment.members[slot].lane.avoidUntil = now + avoidDuration
-		}
-		if op.dataAnswered == 0 && s.permitHedge(op, 1, now) {
+		op.segment.avoidMembers(op.segment.dataSlots&^(op.omitted|op.answered), now)
+		if op.dataAnswered == 0 && s.permitHedge(op, now) {
 			op.dataRequested |= op.omitted
 		}
 	}
@@ -277,30 +284,57 @@ func (s *session) askOmittedMember(op *operation, now time.Duration) {
 }
 
 func (s *session) sendHedges(now time.Duration) {
-	for node := s.hedges.getFront(); node != nil; node = s.hedges.getFront() {
-		if now < node.operation.hedgeTime {
-			s.attachment.client.scheduleTick(node.operation.hedgeTime)
-			return
+	for _, queue := range [...]*operationList{&s.hedges, &s.lateReads} {
+		for node := queue.getFront(); node != nil; node = queue.getFront() {
+			checkTime := node.operation.hedgeTime
+			if queue == &s.lateReads {
+				checkTime = min(checkTime, node.operation.sendTime+s.latency.getOverdueAge())
+			}
+			if now < checkTime {
+				s.attachment.client.scheduleTick(checkTime)
+				break
+			}
+			s.now = now
+			s.checkLateRead(node.operation, now)
 		}
-		if op := node.operation; op.omitted != 0 && !op.segment.isQuorum(op.answered) {
-			s.askOmittedMember(op, now)
-			continue
-		}
-		if op := node.operation; !s.permitHedge(op, vdisk.ReplicaCount-1, now) {
-			s.postponeHedge(op, now)
-			continue
-		}
-		testhook.MarkBranch("client.hedged-read")
-		s.hedgeRead(node.operation, now)
 	}
 }
 
-// postponeHedge steers later reads away from the members that owe the payload of op, as a hedge would.
-func (s *session) postponeHedge(op *operation, now time.Duration) {
-	for slot := range (op.dataRequested &^ op.dataAnswered).iterate {
-		op.segment.members[slot].lane.avoidUntil = now + avoidDuration
+// checkLateRead asks another replica if op is overdue or waits for a silent one. Otherwise it schedules the next check.
+func (s *session) checkLateRead(op *operation, now time.Duration) {
+	lateSlots, needsQuorum := op.dataRequested&^op.dataAnswered, !op.segment.isQuorum(op.answered)
+	if needsQuorum {
+		lateSlots = op.getAwaitedSlots()
 	}
+	switch overdueTime := op.sendTime + s.latency.getOverdueAge(); {
+	case now < overdueTime && s.findSilentSlots(op.segment, now)&lateSlots == 0:
+		op.order.unlink()
+		op.hedgeTime = now + maxHedgeCheckInterval
+		s.lateReads.pushBack(&op.order)
+		s.attachment.client.scheduleTick(min(overdueTime, op.hedgeTime))
+	case !needsQuorum:
+		s.requestAnotherPayload(op, now)
+	case op.omitted != 0:
+		s.askOmittedMember(op, now)
+	default:
+		op.order.unlink() // The reply that completes the quorum repeats the check.
+	}
+}
+
+// requestAnotherPayload asks one more member if the budget permits it, preferably one that has answered.
+// In any case it steers later reads away from the members that owe the payload.
+func (s *session) requestAnotherPayload(op *operation, now time.Duration) {
 	op.order.unlink()
-	s.now = now
-	s.scheduleHedge(op)
+	op.segment.avoidMembers(op.dataRequested&^op.dataAnswered, now)
+	if unasked := op.segment.dataSlots &^ op.dataRequested; unasked != 0 && s.permitHedge(op, now) {
+		testhook.MarkBranch("client.hedged-read")
+		slot := cmp.Or(unasked&op.answered, unasked).getFirst()
+		op.dataRequested.add(slot)
+		op.omitted &^= 1 << slot
+		op.sendTime = now
+		op.segment.members[slot].lane.enqueue(&op.sends[slot])
+	}
+	if op.dataRequested != op.segment.dataSlots {
+		s.scheduleHedge(op)
+	}
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"sync/atomic"
 	"time"
+
+	"drainless/internal/rpc/vdisk"
 )
 
 // An extra payload is one that a read requests from a second replica only because the first is late.
@@ -18,24 +20,24 @@ const (
 	hedgeReserveBlocks = maxExtraBlocks / 2
 )
 
-// readBudget is a token bucket for the extra payloads of one Client. The zero value is full. It is safe for
+// payloadBudget is a token bucket for extra payloads. The zero value is full. It is safe for
 // concurrent use, and concurrent calls may each overdraw it by one read.
-type readBudget struct {
+type payloadBudget struct {
 	spentCredit atomic.Int64
 	// intervalCount is the number of extraBlockInterval that have earned their block.
 	intervalCount atomic.Int64
 }
 
-func (b *readBudget) addCredit(credit int64) {
+func (b *payloadBudget) addCredit(credit int64) {
 	for spent := b.spentCredit.Load(); spent > 0 && !b.spentCredit.CompareAndSwap(spent, max(0, spent-credit)); {
 		spent = b.spentCredit.Load()
 	}
 }
 
-func (b *readBudget) recordCompletion(blockCount uint32) { b.addCredit(int64(blockCount)) }
+func (b *payloadBudget) recordCompletion(blockCount uint32) { b.addCredit(int64(blockCount)) }
 
 // spendBlocks succeeds while more than reserveBlocks are left, so that a read of any size can pass.
-func (b *readBudget) spendBlocks(blockCount, reserveBlocks int64, now time.Duration) bool {
+func (b *payloadBudget) spendBlocks(blockCount, reserveBlocks int64, now time.Duration) bool {
 	current := int64(now / extraBlockInterval)
 	if previous := b.intervalCount.Load(); previous < current && b.intervalCount.CompareAndSwap(previous, current) {
 		b.addCredit((current - previous) * creditPerExtraBlock)
@@ -47,14 +49,30 @@ func (b *readBudget) spendBlocks(blockCount, reserveBlocks int64, now time.Durat
 	return true
 }
 
-// permitHedge reports whether op, which is overdue, may request payloadCount more payloads. That is free
-// if every member that owes the payload is disconnected or silent, since such a member fills no link.
-func (s *session) permitHedge(op *operation, payloadCount int, now time.Duration) bool {
-	silence := max(s.latency.getHedgeDelay(), s.latency.readMean)
-	for slot := range (op.dataRequested &^ op.dataAnswered).iterate {
-		if l := op.segment.members[slot].lane; l.state == linkUp && now-time.Duration(l.peer.replyTime.Load()) < silence {
-			return s.attachment.client.readBudget.spendBlocks(int64(payloadCount)*int64(op.blockCount), 0, now)
-		}
+// permitRedundantRead reports whether op may start by asking every member for the payload, so that the fastest quorum decides.
+// That is for storage that is slow, or whose latency is unknown. Slow storage may be a backlog, so its completions earn nothing here.
+func (s *session) permitRedundantRead(op *operation) bool {
+	budget := &s.attachment.client.slowReadBudget
+	if s.latency.readMean == 0 {
+		budget = &s.attachment.client.readBudget
+	} else if s.latency.readMean < slowReadLatency {
+		return false
 	}
-	return true
+	return op.blockCount <= maxRedundantReadBlocks && s.redundantBlocks+op.blockCount <= s.latency.getRedundancyLimit() &&
+		budget.spendBlocks((vdisk.ReplicaCount-1)*int64(op.blockCount), hedgeReserveBlocks, s.now)
+}
+
+// permitHedge reports whether op, which is overdue, may request one more payload. That is free
+// if every member that owes the payload is disconnected or silent, since such a member fills no link.
+func (s *session) permitHedge(op *operation, now time.Duration) bool {
+	return op.dataRequested&^op.dataAnswered&^s.findSilentSlots(op.segment, now) == 0 ||
+		s.attachment.client.readBudget.spendBlocks(int64(op.blockCount), 0, now)
+}
+
+// findSilentSlots returns the members that are disconnected, or have answered no session of the host for longer than a read takes.
+func (s *session) findSilentSlots(seg *segment, now time.Duration) slotSet {
+	silence := min(max(s.latency.getHedgeDelay(), s.latency.readMean), maxHedgeCheckInterval)
+	return seg.selectSlots(func(m *member) bool {
+		return m.lane.state != linkUp || now-time.Duration(m.lane.peer.replyTime.Load()) >= silence
+	})
 }

@@ -36,8 +36,10 @@ type session struct {
 	pendingCosts [priorityCount]int
 	// redundantBlocks is the size of the reads that began by asking every member for the payload.
 	redundantBlocks uint32
-	// hedges has the reads that may need another replica, oldest first.
-	hedges            operationList
+	// hedges has the reads that may need another replica, in the order of their next check.
+	hedges operationList
+	// lateReads has those that have passed the hedge delay, and wait until they are overdue.
+	lateReads         operationList
 	watermarkDeadline time.Duration
 	// idleWatermarkRefillTime is when the session may send a whole idleWatermarkBurst again.
 	idleWatermarkRefillTime time.Duration
@@ -86,6 +88,7 @@ type segmentSession struct {
 	// watermarkSent has the members to which a request has carried watermark.
 	watermarkSent slotSet
 	cuts          cutListing
+	writeRetries  [maxMemberCount]writeRetry
 }
 
 func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *session {
@@ -94,6 +97,7 @@ func newSession(a *Attachment, epoch vdisk.Epoch, complete vdisk.Completer) *ses
 		segments: make([]segmentSession, len(a.segments)), unheldCount: len(a.segments), lossDeadline: noDeadline,
 	}
 	s.hedges.reset()
+	s.lateReads.reset()
 	var recoveries []recovery
 	if a.state.isRecoveryPending() {
 		recoveries = make([]recovery, len(a.segments))
@@ -204,6 +208,10 @@ func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 			return
 		}
 	}
+	if reply.Status == wire.StatusNoSpace && reply.Flags&wire.FlagBacklog != 0 && op != nil && op.kind == wire.KindWrite {
+		s.withholdRefusedWrite(op, slot)
+		op = nil
+	}
 	if reply.Status != wire.StatusOK || !s.attachment.storeReplyPosition(seg, slot, reply) {
 		s.deferRequest(seg, slot, op)
 		return
@@ -220,11 +228,10 @@ func (s *session) handleReply(seg *segment, slot int, reply *wire.Message) {
 		s.acknowledgeSettlement(seg, slot, reply)
 	case reply.Kind == wire.KindListChanges && s.reader != nil:
 		s.reader.handleListReply(seg, slot, reply)
-	case op == nil:
-	case op.kind == wire.KindRead:
+	case reply.Kind.IsWrite():
+		s.handleWriteReply(seg, slot, op)
+	case op != nil:
 		s.handleReadReply(op, slot, reply)
-	default:
-		s.handleWriteReply(op, slot)
 	}
 }
 
@@ -235,6 +242,7 @@ func (s *session) deferRequest(seg *segment, slot int, op *operation) {
 		return
 	}
 	op.deferred.add(slot)
+	op.refused.add(slot)
 	switch {
 	case op.dataRequested.has(slot):
 		s.hedgeRead(op, s.now)
@@ -243,23 +251,15 @@ func (s *session) deferRequest(seg *segment, slot int, op *operation) {
 	}
 }
 
-// retryOperations resends the deferred operations. The writes that a full node has
-// refused back off, because their payloads would crowd out the other disks on its link.
+// retryOperations resends the deferred operations, except for most of the writes.
 func (s *session) retryOperations(now time.Duration) {
-	a := s.attachment
-	s.resendOperations(func(op *operation, slot int) bool {
-		if !op.deferred.has(slot) || op.kind != wire.KindWrite || op.segment.members[slot].refusal.reason != StallNoSpace {
-			return op.deferred.has(slot)
+	s.resendOperations(func(op *operation, slot int) bool { return op.deferred.has(slot) && op.kind != wire.KindWrite })
+	for index := range s.segments {
+		seg := &s.attachment.segments[index]
+		for slot := range seg.dataSlots.iterate {
+			s.retryWrites(seg, slot, now)
 		}
-		state := &s.segments[op.segment.index]
-		hasBecomeExempt := op.sendTime < state.watermarkTime && op.sequence <= state.watermark.Sequence+wire.ExemptWriteCount
-		if !hasBecomeExempt && op.sendTime != now && now-op.sendTime < min(op.sendTime-op.startTime, maxFullRetryDelay) {
-			a.armDeadline(&a.retryDeadline, retryDelay)
-			return false
-		}
-		op.sendTime = now
-		return true
-	})
+	}
 }
 
 // resendOperations queues the selected sends that still need a reply.
@@ -268,7 +268,7 @@ func (s *session) resendOperations(isSelected func(op *operation, slot int) bool
 		if !op.isActive || op.isFinished {
 			continue
 		}
-		for slot := range op.getAwaitedSlots().iterate {
+		for slot := range (op.getAwaitedSlots() &^ op.withheld).iterate {
 			if isSelected(op, slot) {
 				op.deferred &^= 1 << slot
 				op.segment.members[slot].lane.enqueue(&op.sends[slot])
@@ -291,7 +291,8 @@ func (s *session) forgetReplies(seg *segment) {
 		if !op.isActive || op.segment != seg {
 			continue
 		}
-		if op.deferred = 0; !testhook.IsMutated(testhook.MixConfigurations) {
+		op.chargeSparsePools(-1)
+		if op.deferred, op.withheld, op.refused = 0, 0, 0; !testhook.IsMutated(testhook.MixConfigurations) {
 			op.answered = 0
 		}
 		for slot := range op.sends {
@@ -306,6 +307,7 @@ func (s *session) forgetReplies(seg *segment) {
 func (s *session) restartOperations(seg *segment) {
 	for _, op := range s.operations.all {
 		if op.isActive && !op.isFinished && op.segment == seg {
+			op.chargeSparsePools(1)
 			if op.kind == wire.KindRead {
 				restartRead(op)
 			}

@@ -1,14 +1,12 @@
 package client
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestBusyDisksDoNotFillThePrimaryConnectionAheadOfAQuietDisk(t *testing.T) {
@@ -30,10 +28,16 @@ func TestBusyDisksDoNotFillThePrimaryConnectionAheadOfAQuietDisk(t *testing.T) {
 	}
 	sessions[0].Submit(newWrites(1, 1))
 	require.Equal(t, map[vdisk.ID]int{1: 1}, h.countMessages(endpoint.CollectSparse))
+	require.Less(t, precedingBytes, nodeWaitingBytes)
+}
 
-	var violation error
-	if precedingBytes >= nodeWaitingBytes {
-		violation = fmt.Errorf("%d unanswered bytes precede the quiet disk's write on the primary connection, expected less than %d", precedingBytes, nodeWaitingBytes)
+func TestStoppedSessionsLeaveTheSparsePoolToOthers(t *testing.T) {
+	h := newHarness(t)
+	for disk := range vdisk.ID(8) {
+		session := h.start(h.attach(newTestConfig(1+disk, 1, 1)))
+		h.acknowledgeAll(0)
+		session.Submit(newWrites(200, 1))
+		require.Equal(t, map[vdisk.ID]int{1 + disk: 128}, h.countMessages(h.links[0].endpoint.(wire.SplitEndpoint).CollectSparse))
+		session.Stop()
 	}
-	knownissue.ExpectFailure(t, "many-disks-delay-quiet-neighbor", violation)
 }

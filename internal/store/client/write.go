@@ -15,6 +15,9 @@ func (s *session) startWrite(op *operation, data *buffer.Buffer) {
 	state := &s.segments[op.segment.index]
 	state.lastSequence++
 	op.sequence = state.lastSequence
+	if op.kind == wire.KindWrite {
+		state.withholdNewWrite(op)
+	}
 	state.unfinishedWrites.pushBack(&op.order)
 	sendOperation(op)
 }
@@ -28,10 +31,16 @@ func addChecksums(message *wire.Message) {
 	}
 }
 
-func (s *session) handleWriteReply(op *operation, slot int) {
-	if op.answered.add(slot); op.segment.isQuorum(op.answered) {
-		state := &s.segments[op.segment.index]
-		s.finishOperation(op, nil, nil)
-		s.advanceWatermark(state)
+// handleWriteReply takes a member's acceptance of op, which is nil if it has finished.
+func (s *session) handleWriteReply(seg *segment, slot int, op *operation) {
+	wasRefused := op != nil && op.refused.has(slot)
+	if op != nil {
+		op.withheld &^= 1 << slot
+		op.deferred &^= 1 << slot
+		if op.answered.add(slot); seg.isQuorum(op.answered) {
+			s.finishOperation(op, nil, nil)
+			s.advanceWatermark(&s.segments[seg.index])
+		}
 	}
+	s.releaseEarnedWrites(seg, slot, wasRefused)
 }

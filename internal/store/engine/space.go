@@ -40,10 +40,12 @@ const (
 	checkpointCopyCount = 3
 )
 
+// ErrBacklogLimit refuses a write that fits once fewer writes are unsettled.
+var ErrBacklogLimit = fmt.Errorf("%w: unsettled writes and the reserve for their recovery stay below %d%% of the capacity", ErrFull, backlogLimitPercent)
+
 var (
 	errRepairLimit     = fmt.Errorf("%w: repair adds no blocks above %d%% of the capacity", ErrFull, RepairLimitPercent)
 	errRecoveryLimit   = fmt.Errorf("%w: a recovery adds no blocks above %d%% of the capacity", ErrFull, recoveryLimitPercent)
-	errBacklogLimit    = fmt.Errorf("%w: unsettled writes and the reserve for their recovery stay below %d%% of the capacity", ErrFull, backlogLimitPercent)
 	errBulkLimit       = fmt.Errorf("%w: an import or a clone adds no blocks above %d%% of the capacity", ErrFull, bulkLimitPercent)
 	errAllocationLimit = fmt.Errorf("%w: a disk gets no new blocks above %d%% of the capacity", ErrFull, AllocationLimitPercent)
 )
@@ -182,13 +184,13 @@ func (e *Engine) checkDataLimit(s *segment, write *Write) error {
 	case len(zeros) > 0 && write.Version.Less(zeros[len(zeros)-1].Version):
 		limitPercent = discardLimitPercent
 	case isOverwrite:
-		limitPercent, limitError = backlogLimitPercent, errBacklogLimit
+		limitPercent, limitError = backlogLimitPercent, ErrBacklogLimit
 	}
 	if e.isWithinLimit(len(write.Data), limitPercent) {
 		if !needsReserve || e.hasRecoveryReserve(write, max(limitPercent, backlogLimitPercent)) {
 			return nil
 		}
-		limitError = errBacklogLimit
+		limitError = ErrBacklogLimit
 	}
 	if e.index.isOffsetByDiscards(s, write) {
 		return nil

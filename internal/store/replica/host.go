@@ -108,7 +108,9 @@ func (h *handler) deferRequest(request *wire.Message, cause error) {
 	if errors.Is(cause, engine.ErrFull) {
 		status = wire.StatusNoSpace
 	}
-	h.addReply(request, status, wire.NewReasonBody(cause), 0)
+	if reply := h.addReply(request, status, wire.NewReasonBody(cause), 0); errors.Is(cause, engine.ErrBacklogLimit) {
+		reply.Flags |= wire.FlagBacklog
+	}
 }
 
 // addVote adds a reply that tells the host the position that it depends on.

@@ -48,6 +48,11 @@ func (l *lagTracker) markBehind() {
 
 func (l *lagTracker) hasGap() bool { return l.complete.Less(l.gapWatermark) }
 
+// followsOwner reports whether the replica has missed nothing that it knows of, and gets the writes of epoch on an open connection.
+func (l *lagTracker) followsOwner(epoch vdisk.Epoch) bool {
+	return !l.isBehind && l.complete.Epoch == epoch && l.isConnectionClosed != nil && !l.isConnectionClosed.Load()
+}
+
 // setConnection ignores a bulk connection, which ends with its primary one and carries no fence.
 func (l *lagTracker) setConnection(isClosed *atomic.Bool, request *wire.Message, watermark vdisk.Version) {
 	mayBeBulk := request.Kind.IsData() && request.Epoch == l.connectionEpoch && l.isConnectionClosed != nil && !l.isConnectionClosed.Load()

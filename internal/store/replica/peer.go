@@ -165,15 +165,20 @@ func (p *peer) handleReply(reply *wire.Message, now time.Duration) {
 	r.budget.addBytes(request.reservedBytes - int64(reply.GetPayloadBytes()))
 	t := request.transfer
 	t.activityTime = now
-	if err := t.handleReply(request.step, reply); err != nil {
+	switch err := t.handleReply(request.step, reply); {
+	case errors.Is(err, errWritesPending):
+		t.pair.postponementCount++
+		p.endTransfer(t.pair)
+		p.schedulePair(t.pair, now+postponementDelay)
+	case err != nil:
 		if reply.Status == wire.StatusOK {
 			t.pair.abortCount++
 		}
 		p.failTransfer(t.pair, err, now)
-	} else if t.isDone() {
+	case t.isDone():
 		t.pair.failureCount, t.pair.abortCount, t.pair.isOutOfSpace = 0, 0, false
 		p.endTransfer(t.pair)
-	} else if reply.GetPayloadBytes() > 0 {
+	case reply.GetPayloadBytes() > 0:
 		t.pair.abortCount = 0
 	}
 	p.advanceTransfers(now)

@@ -105,6 +105,9 @@ func (r *repairer) scheduleSegment(s *segment, now time.Duration) {
 	dueTime := now + CompareDelay
 	if s.isUrgent {
 		dueTime = now
+		for _, p := range s.pairs {
+			p.postponementCount = maxPostponementCount
+		}
 	}
 	s.isChanged, s.isUrgent = false, false
 	if len(s.pairs) > 0 && !s.pairs[0].isCurrent() {

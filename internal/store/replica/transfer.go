@@ -12,7 +12,13 @@ import (
 	"drainless/internal/store/wire"
 )
 
-var errConfigChanged = errors.New("the configuration changed")
+var (
+	errConfigChanged = errors.New("the configuration changed")
+	errWritesPending = errors.New("the replicas differ by writes that are still in flight")
+)
+
+// A routine catch-up that ends with errWritesPending is repeated after postponementDelay, up to maxPostponementCount times.
+const postponementDelay, maxPostponementCount = time.Second, 15
 
 // pair is one replica together with one of its peers, in one segment.repairRound.
 // The repairer's mutex guards it.
@@ -45,6 +51,8 @@ type pair struct {
 	failureCount int
 	// abortCount is the number of transfers that the link or this node has ended since the last progress.
 	abortCount int
+	// postponementCount is the number of transfers in a row that have ended with errWritesPending.
+	postponementCount int
 	// isOutOfSpace is true if this node had no space for the latest transfer.
 	isOutOfSpace bool
 	// fruitlessWatermark is the replica's at the end of the last pass that lacked space and freed none.
@@ -69,6 +77,9 @@ type transfer struct {
 	outstandingCount int
 	// activityTime is that of the latest request or reply.
 	activityTime time.Duration
+	// startWatermark was the replica's at startTime.
+	startTime      time.Duration
+	startWatermark vdisk.Version
 	// missCount and watermark are the arguments of lagTracker.finishTransfer.
 	missCount uint64
 	watermark vdisk.Version
@@ -110,6 +121,7 @@ func newTransfer(p *pair) *transfer {
 		first = step{kind: wire.KindPullUnsettled}
 	}
 	t := &transfer{pair: p, steps: []step{first}, missCount: p.segment.lag.missCount, searchRound: p.segment.search.round}
+	t.startTime, t.startWatermark = p.segment.node.config.Now(), p.segment.watermark
 	t.refusalStage = p.segment.getRefusedVersions().stage
 	if p.isFormer {
 		t.planFormerSearch()
@@ -252,7 +264,10 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	var next []step
 	if reply.Kind == wire.KindCompare {
 		if sent.firstBlock == 0 && sent.endBlock == 0 && !t.layers.isPlanned {
-			t.watermark = reply.Body.State.Watermark
+			if t.watermark = reply.Body.State.Watermark; t.shouldPostpone() {
+				return errWritesPending
+			}
+			t.pair.postponementCount = 0
 			if !t.pair.pullsUnsettledFirst() && reply.Body.Limit != (vdisk.Version{}) {
 				next = append(next, step{kind: wire.KindPullUnsettled, limit: reply.Body.Limit})
 			}
@@ -294,6 +309,16 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	}
 	t.finishVoterSearch()
 	return s.pruneSeals()
+}
+
+// shouldPostpone follows the first comparison. A catch-up of a busy segment also copies the writes that wait for the replica,
+// and those that settle during its round trips, which keeps a slow node slow. If writes do not arrive, the replica is behind after gapTimeout.
+func (t *transfer) shouldPostpone() bool {
+	p, lag := t.pair, &t.pair.segment.lag
+	if p.postponementCount >= maxPostponementCount || p.isCopy || p.isVerifying || !lag.followsOwner(t.watermark.Epoch) {
+		return false
+	}
+	return lag.complete.Less(t.watermark) || t.activityTime-t.startTime >= slowRoundTrip && p.segment.watermark != t.startWatermark
 }
 
 // pruneSeals forgets the inherited seals once every member has applied the current

@@ -65,3 +65,36 @@ func TestDeepQueueOverSlowStorageRequestsFewRedundantPayloads(t *testing.T) {
 		require.Equal(t, readCount+2*redundantCount, payloadCount)
 	}
 }
+
+// The budgets last for only a part of these reads, so the others depend on a hedge that leaves as soon as they are overdue.
+func TestReadOverASlowTailCostsAtMostTwoRoundTrips(t *testing.T) {
+	const readCount, roundTrip = 20_000, 150 * time.Millisecond
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.waitFor(f.submit(o, newWrite(0, 2, 1)))
+	f.observe = func(packet *storetest.Packet) {
+		if packet.From != "a" {
+			return
+		}
+		if packet.Delay = roundTrip + f.DrawDuration(0, 6*time.Millisecond); f.DrawChance(0.05) {
+			packet.Delay += f.DrawDuration(500*time.Millisecond, 3*time.Second)
+		}
+	}
+	var latencies []time.Duration
+	startTimes := map[*vdisk.Request]time.Duration{}
+	session, err := o.attachment.Start(vdisk.StartReplay, func(finished []*vdisk.Request) {
+		for _, read := range finished {
+			latencies = append(latencies, f.Now()-startTimes[read])
+		}
+	})
+	require.NoError(t, err)
+	for range readCount {
+		read := newRead(0, 1+f.Random.IntN(2))
+		startTimes[read] = f.Now()
+		session.Submit([]*vdisk.Request{read})
+		f.RunFor(time.Millisecond)
+	}
+	f.waitUntil(func() bool { return len(latencies) == readCount })
+	slices.Sort(latencies)
+	require.Less(t, latencies[readCount*99/100], 2*roundTrip+roundTrip/4)
+}

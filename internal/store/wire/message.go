@@ -173,6 +173,8 @@ const (
 	FlagAllVoters = FlagMore
 	// FlagFirstSuccessor marks the reply to a KindWitness from the first process that has asked since the boot in the reply's Position.
 	FlagFirstSuccessor = FlagMore
+	// FlagBacklog marks a StatusNoSpace for a write that fits once fewer writes are unsettled.
+	FlagBacklog = FlagMore
 )
 
 // Position identifies the durable contents of a node's disk at one instant.

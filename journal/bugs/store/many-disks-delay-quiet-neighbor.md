@@ -6,6 +6,17 @@
 
 **Cause.** The host sends up to 1 MiB per disk on the primary connection (`classifyOperation`). A node stops reading a connection with 4 MiB waiting, so the quiet disk's requests wait in the socket, in arrival order.
 
-**Open.** Nothing was built. The busy disks of a link must share one bound below the node's.
+A second cause showed only on real processes. A bulk connection that the node has stopped reading looks like one that has lost a packet, so the host repeated up to 1 MiB per disk and check on the primary connection.
 
-**Test.** `TestBusyDisksDoNotFillThePrimaryConnectionAheadOfAQuietDisk` in `internal/store/client` is expected to fail: 15 MiB precede the quiet disk's write.
+**Fix.** Beyond 128 KiB, the sparse requests of a link's disks share a pool of 2 MiB, of which each may hold as much as is free. Repetitions have a budget per link: 1 MiB, refilled by one block per ten replies and by 250 KiB a second.
+
+| Build | Mean of the commit log beside the busy VM, and on another host |
+|---|---|
+| Only the pool | 892 and 39 ms |
+| The pool and the budget | 70 and 58 ms |
+
+The budget was not run alone. An equal division of 3 MiB among the busy disks was rejected on paper: the first disks of a burst take large shares before the others count, 7.6 MiB for 16 disks.
+
+**Cost.** With several busy disks on one link, more of their requests are bulk. A single one keeps its 1 MiB.
+
+**Tests.** `TestBusyDisksDoNotFillThePrimaryConnectionAheadOfAQuietDisk`, `TestStoppedSessionsLeaveTheSparsePoolToOthers` and `TestConnectionThatStaysBlockedGetsFewRepetitions` in `internal/store/client`.

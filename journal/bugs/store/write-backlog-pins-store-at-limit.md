@@ -6,6 +6,10 @@
 
 **Cause.** A refused write holds its segment's watermark. Later writes are accepted and stay unsettled, so they take any freed space before the oldest write is repeated. The repeated payloads then fill the links.
 
-**Open.** Nothing was built. After a refusal, the host must send that node only the segment's oldest writes, in order. Discards and recoveries must still pass, and the reply needs a flag for this kind of refusal.
+**Fix.** The node marks this refusal with `wire.FlagBacklog`. The host then sends that member the segment's writes oldest first, one per accepted write. See [the decision](../../decisions/write-retries.md).
 
-**Test.** `TestWriteBacklogEndsAfterItsCause` in `internal/store/storetest` is expected to fail. The same burst on a store that is a third full clears.
+**Cost.** A reply flag that 0.4.0 ignores. Beside a 0.4.0 store node, the host only limits its repetitions, and still sends new writes at once.
+
+**Result.** In the tester's script the backlog now ends within the first interval of 5 s, and the VM on the other host has a mean of 2 ms meanwhile.
+
+**Tests.** `TestWriteBacklogEndsAfterItsCause`, `TestFullNodesGetFewPayloadsUntilTheyHaveSpace` and `TestOverloadEndsAfterItsCause` in `internal/store/storetest`.
