@@ -11,8 +11,9 @@ const (
 	maxSparseBlocks = 16
 	// maxSparseCost bounds the pending sparse operations of a disk, at 128 of one block.
 	maxSparseCost = 1 << 20
-	// guaranteedSparseCost is sparse whatever other disks do, while a disk has no bulk operation.
-	guaranteedSparseCost = 128 << 10
+	// guaranteedSparseCost is sparse whatever other disks do, while a disk's bulk operations cost at most maxGuaranteedBulkCost.
+	// If a small excess ended the guarantee, the latency of bulk operations would keep a quiet disk busy.
+	guaranteedSparseCost, maxGuaranteedBulkCost = 128 << 10, 512 << 10
 	// sparsePoolCost bounds the other sparse operations on one link. It is well below the
 	// 4 MiB of waiting requests at which a node stops reading a connection.
 	sparsePoolCost = 2 * maxSparseCost
@@ -36,10 +37,11 @@ func (s *session) classifyOperation(op *operation) {
 	op.class = priorityBulk
 	switch sparseCost := s.pendingCosts[prioritySparse] + op.getCost(); {
 	case op.blockCount > maxSparseBlocks || sparseCost > maxSparseCost:
-	case sparseCost <= guaranteedSparseCost && s.pendingCosts[priorityBulk] == 0:
+	case sparseCost-s.pooledCost <= guaranteedSparseCost && s.pendingCosts[priorityBulk] <= maxGuaranteedBulkCost:
 		op.class = prioritySparse
 	case op.fitsSparsePools():
 		op.class, op.isPooled = prioritySparse, true
+		s.pooledCost += op.getCost()
 		op.chargeSparsePools(1)
 	}
 	s.pendingCosts[op.class] += op.getCost()

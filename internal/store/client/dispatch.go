@@ -127,8 +127,11 @@ func (s *session) retireOperation(op *operation) {
 	op.isFinished, op.request, op.split = true, nil, nil
 	op.order.unlink()
 	s.pendingCosts[op.class] -= op.getCost()
-	op.chargeSparsePools(-1)
-	op.isPooled = false
+	if op.isPooled {
+		op.chargeSparsePools(-1)
+		s.pooledCost -= op.getCost()
+		op.isPooled = false
+	}
 	if op.isRedundant {
 		s.redundantBlocks -= op.blockCount
 	}

@@ -34,6 +34,8 @@ type session struct {
 
 	// pendingCosts has the cost of the unfinished operations of each class.
 	pendingCosts [priorityCount]int
+	// pooledCost is the part of the sparse cost that counts in the links' pools.
+	pooledCost int
 	// redundantBlocks is the size of the reads that began by asking every member for the payload.
 	redundantBlocks uint32
 	// hedges has the reads that may need another replica, in the order of their next check.

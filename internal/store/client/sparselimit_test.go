@@ -41,3 +41,23 @@ func TestStoppedSessionsLeaveTheSparsePoolToOthers(t *testing.T) {
 		session.Stop()
 	}
 }
+
+func TestQuietDiskBesideBusyOnesIsSparseAgainAfterASmallExcess(t *testing.T) {
+	h := newHarness(t)
+	sessions := make([]vdisk.Session, 32)
+	for index := range sessions {
+		sessions[index] = h.start(h.attach(newTestConfig(vdisk.ID(1+index), 1, 1)))
+	}
+	h.acknowledgeAll(0)
+	for _, busy := range sessions[1:] {
+		busy.Submit(newWrites(200, 1))
+	}
+	endpoint := h.links[0].endpoint.(wire.SplitEndpoint)
+	sessions[0].Submit(newWrites(20, 1))
+	require.Equal(t, 4, h.countMessages(endpoint.CollectBulk)[1])
+
+	quiet := sessions[0].(*session)
+	quiet.finishOperation(quiet.segments[0].unfinishedWrites.getFront().operation, nil, nil)
+	sessions[0].Submit(newWrites(1, 1))
+	require.Empty(t, endpoint.CollectBulk(h.batch))
+}
