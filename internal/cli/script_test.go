@@ -81,6 +81,7 @@ func waitUntilOutputMatches(script *testscript.TestScript, _ bool, arguments []s
 func signalNode(script *testscript.TestScript, _ bool, arguments []string) {
 	state, err := localcluster.ReadState(script.Getenv("CLUSTER"))
 	script.Check(err)
+	state.Nodes = append(state.Nodes, localcluster.NodeState{Name: "supervisor", PID: state.SupervisorPID})
 	index := slices.IndexFunc(state.Nodes, func(node localcluster.NodeState) bool { return node.Name == arguments[1] && node.PID > 0 })
 	if index < 0 {
 		script.Fatalf("node %q is not running", arguments[1])

@@ -145,6 +145,19 @@ class Cluster:
         wait_until(f"{host} has booted", lambda: self.get_host(host)["boot_id"] != boot_id)
 
     @contextlib.contextmanager
+    def kill_agents(self, hosts: list[str]) -> Iterator[None]:
+        """Keeps the supervisor from starting new agents until the end of the block. The guests keep running."""
+        supervisor_pid = json.loads((self.directory / "cluster" / "cluster.json").read_text())["supervisor_pid"]
+        os.kill(supervisor_pid, signal.SIGSTOP)
+        try:
+            wait_until("every thread of the supervisor has stopped", lambda: _is_stopped(supervisor_pid))
+            for host in hosts:
+                self.signal_node(host, signal.SIGKILL)
+            yield
+        finally:
+            os.kill(supervisor_pid, signal.SIGCONT)
+
+    @contextlib.contextmanager
     def restart_store(self, store: str) -> Iterator[Path]:
         """Yields the data directory while the node is stopped, then lets the supervisor start a new process."""
         pid = self.get_pid(store)

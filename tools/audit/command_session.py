@@ -160,13 +160,14 @@ class CommandSession(Session):
         wait_until("both hosts are disconnected", lambda: len(self.run_command("host list --disconnected")) == 2)
         result = cluster.try_command("vm start alpha --timeout 1s")
         self.findings.require(result.returncode == 1, "dual_run", "alpha started without an answer from its host")
-        for host in (frozen_host, dead_host):
-            self.run_command(f"host confirm-down {host}")
-        for name in names:
-            self.run_command(f"vm start {name}")
-            self.wait_for_completions(name)
-        cluster.signal_node(frozen_host, SIGCONT)
-        cluster.restore_power(dead_host)
+        result = cluster.try_command(f"host confirm-down {frozen_host}")
+        self.findings.require(result.returncode == 1, "wrong_answer", "a host with a frozen agent was confirmed down")
+        with cluster.kill_agents([frozen_host, dead_host]):
+            for host in (frozen_host, dead_host):
+                self.run_command(f"host confirm-down {host}")
+            for name in names:
+                self.run_command(f"vm start {name}")
+                self.wait_for_completions(name)
         wait_until("all hosts are connected", lambda: not self.run_command("host list --disconnected"))
 
     def remove_store(self) -> None:
