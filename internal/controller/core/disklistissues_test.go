@@ -66,28 +66,65 @@ func TestBackupFromBeforeAnEarlierReleaseReplacedTheFirstDiskBootsNoSecondCopy(t
 	require.Equal(t, "spare", c.GetVM("vm").Spec.Disks[0].Name)
 }
 
-func TestBackupFromBeforeAnEarlierReleaseCreatedTheVariablesDiskFindsIt(t *testing.T) {
-	c := coretest.NewCluster(t, 1, 2, 3)
-	diskID := c.CreateDisk("variables", apiv1.UEFIVariablesDiskBytes).Id // Release 0.4.0 chose a random id.
-	c.CreateVM("vm", "host-0")
-	c.StopAndWait("vm")
+// restoreBeforeVariablesDisk restores a backup of release 0.3.0. Since then, 0.4.0 has booted each UEFI VM with a disk of variables whose id is random.
+func restoreBeforeVariablesDisk(t *testing.T, beforeBoot func(*coretest.Cluster)) (c *coretest.Cluster, diskIDs map[string]uint64) {
+	c, diskIDs = coretest.NewCluster(t, 1, 1, 3), map[string]uint64{}
+	names, firmware := []string{"first", "second"}, &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{Firmware: apiv1.Firmware_FIRMWARE_UEFI}}
+	for _, name := range names {
+		c.CreateVM(name, "host-0")
+		c.StopAndWait(name)
+	}
 	backup := c.EditRecords(func(value record.Record) {
 		if v, isVM := value.(*record.Vm); isVM {
-			v.Spec.Vmm = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{Firmware: apiv1.Firmware_FIRMWARE_UEFI}}
+			v.Spec.Vmm = firmware
 		}
 	})
-	delete(backup, (&record.Disk{Name: "variables"}).GetKey())
+	delete(backup, (&record.Feature{Name: feature.Records5.Name}).GetKey())
+	for _, name := range names {
+		diskIDs[name] = c.CreateDisk(name+"-variables", apiv1.UEFIVariablesDiskBytes).Id
+	}
 	coretest.RestartWithEditedRecords(c, func(v *record.Vm) {
-		v.Spec.Vmm = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{Firmware: apiv1.Firmware_FIRMWARE_UEFI}}
-		v.Spec.UefiVariablesDisk = &apiv1.DiskSpec{Id: diskID, Name: "variables", SizeBytes: apiv1.UEFIVariablesDiskBytes}
+		v.Spec.Vmm = firmware
+		v.Spec.UefiVariablesDisk = &apiv1.DiskSpec{Id: diskIDs[v.Spec.Name], Name: v.Spec.Name + "-variables", SizeBytes: apiv1.UEFIVariablesDiskBytes}
 	})
-	c.StartVM("vm", "")
-	c.Sleep(time.Second)
-	c.StopAndWait("vm")
+	beforeBoot(c)
+	for _, name := range names { // Both boots have one host and one grant number.
+		c.StartVM(name, "")
+		c.Sleep(time.Second)
+		c.StopAndWait(name)
+	}
 	c.RestoreEtcd(backup)
+	return c, diskIDs
+}
+
+func TestBackupFromBeforeAnEarlierReleaseCreatedTheVariablesDiskFindsIt(t *testing.T) {
+	c, diskIDs := restoreBeforeVariablesDisk(t, func(*coretest.Cluster) {})
+	for _, name := range []string{"second", "first"} {
+		require.Equal(t, diskIDs[name], c.StartVM(name, "").Spec.UefiVariablesDisk.GetId())
+	}
+}
+
+func TestOrphanWithDataIsNotTakenForTheVariablesDisk(t *testing.T) {
+	var dataID uint64
+	c, diskIDs := restoreBeforeVariablesDisk(t, func(c *coretest.Cluster) {
+		dataID = c.CreateDisk("data", apiv1.UEFIVariablesDiskBytes).Id
+		coretest.MustCall(c, (*core.Core).AttachDisk, &apiv1.AttachDiskRequest{Name: "first", DiskName: "data"})
+	})
+	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "first"})
+	c.Sleep(10 * time.Second)
+	require.Contains(t, c.GetVM("first").Reason, vdisk.ID(dataID).String())
+	coretest.MustCall(c, (*core.Core).AdoptDisk, &apiv1.AdoptDiskRequest{DiskId: dataID, Name: "data"})
+	c.WaitUntil("the VM runs", func() bool { return c.GetVM("first").State == coretest.StateRunning })
+	require.Equal(t, diskIDs["first"], c.GetVM("first").Spec.UefiVariablesDisk.GetId())
+}
+
+func TestBackupOfAnEarlierReleaseFindsTheVariablesDiskAfterAnExport(t *testing.T) {
+	c, diskIDs := restoreBeforeVariablesDisk(t, func(*coretest.Cluster) {})
+	c.Sleep(10 * time.Second)
+	c.FenceAsOperator(c.GrantDisk("first-0"), 1) // The replicas then forget the grant of the boot.
+	c.Sleep(time.Minute)
 	var violation error
-	started, err := coretest.Call(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Wait: true})
-	if err == nil && started.Spec.UefiVariablesDisk.GetId() != diskID {
+	if c.StartVM("first", "").Spec.UefiVariablesDisk.GetId() != diskIDs["first"] {
 		violation = errors.New("the VM boots without its latest variables")
 	}
 	knownissue.ExpectFailure(t, "old-backup-lacks-variables-disk", violation)

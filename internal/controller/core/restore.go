@@ -25,6 +25,8 @@ type restoreState struct {
 	unknownVMsByDisk map[uint64][]uint64
 	// shownCopies has the latest of each VM and host. listShownDisks ignores those that have ended.
 	shownCopies map[copyKey]*shownCopy
+	// variablesSearch is nil until a start needs it.
+	variablesSearch *variablesSearch
 	// termError is set once a node has followed a later leader.
 	termError error
 }

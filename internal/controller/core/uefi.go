@@ -23,6 +23,8 @@ import (
 // variablesDiskSuffix follows the VM's name in that of its VmSpec.UefiVariablesDisk. No other disk's name has a slash.
 const variablesDiskSuffix = "/uefi-variables"
 
+const variablesSurveyReason = "waiting for the store nodes to describe the disk of its UEFI variables"
+
 func (d *disk) hasUEFIVariables() bool { return strings.HasSuffix(d.Name, variablesDiskSuffix) }
 
 // isListed hides a disk of UEFI variables, unless it needs attention or namePrefix asks for it.
@@ -75,12 +77,16 @@ func getVariablesDiskID(vmID uint64) uint64 {
 	return max(binary.LittleEndian.Uint64(digest[:]), 1)
 }
 
+func (c *Core) mayHaveLostVariablesDisk(v *vm) bool {
+	// Every restore sets MayLackRecoveries, and nothing clears it.
+	return c.lacksVariablesDisk(v.Spec) && len(v.disks) > 0 && v.disks[0].MayLackRecoveries
+}
+
 // findLostVariablesDisk is segments.Manager.FindOrphanDisk for the disk that v may have got under records that are lost.
 // It also finds one that an operator has adopted.
 func (c *Core) findLostVariablesDisk(v *vm) (exists bool, absentNames []string) {
 	diskID := getVariablesDiskID(v.Spec.Id)
-	// Every restore sets MayLackRecoveries, and nothing clears it.
-	if !c.lacksVariablesDisk(v.Spec) || len(v.disks) == 0 || !v.disks[0].MayLackRecoveries || c.hasTombstone(diskID) {
+	if !c.mayHaveLostVariablesDisk(v) || c.hasTombstone(diskID) {
 		return false, nil
 	}
 	if known := c.disks[diskID]; known != nil {
@@ -92,8 +98,15 @@ func (c *Core) findLostVariablesDisk(v *vm) (exists bool, absentNames []string) 
 // waitForVariablesDisk precedes the grant of a cold start, and reports whether that must wait.
 // It adopts a disk of UEFI variables that the records lack, since the variables in the VM's record are older.
 func (c *Core) waitForVariablesDisk(v *vm) bool {
-	diskID := getVariablesDiskID(v.Spec.Id)
-	switch exists, absentNames := c.findLostVariablesDisk(v); {
+	diskID, searchReason := getVariablesDiskID(v.Spec.Id), ""
+	exists, absentNames := c.findLostVariablesDisk(v)
+	if !exists && absentNames == nil && c.mayHaveLostVariablesDisk(v) {
+		diskID, searchReason = c.searchVariablesDisk(v)
+		exists = diskID != 0
+	}
+	switch {
+	case searchReason != "":
+		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, searchReason)
 	case absentNames != nil:
 		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, fmt.Sprintf(
 			"the records were restored, and store nodes %s might have the VM's UEFI variables; start one, or run `store confirm-down %s`", strings.Join(absentNames, " and "), absentNames[0]))
@@ -112,7 +125,7 @@ func (c *Core) waitForVariablesDisk(v *vm) bool {
 		})
 		fallthrough
 	default:
-		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, "waiting for the store nodes to describe the disk of its UEFI variables")
+		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, variablesSurveyReason)
 	}
 	c.schedulePoll(v, blockedStartInterval)
 	return true

@@ -1714,10 +1714,12 @@ func (x *SegmentDescription) GetHasLostCommits() bool {
 
 // KnownGrant is a vdisk.Grant.
 type KnownGrant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	BootId        uint64                 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Holder string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	BootId uint64                 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// All disks of one copy have the same. Release 0.4.0 stores it, and does not report it.
+	AttemptId     uint64 `protobuf:"fixed64,4,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1769,6 +1771,13 @@ func (x *KnownGrant) GetHolder() string {
 func (x *KnownGrant) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
+	}
+	return 0
+}
+
+func (x *KnownGrant) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
 	}
 	return 0
 }
@@ -3216,12 +3225,14 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x0ejoined_version\x18\b \x01(\rR\rjoinedVersion\x120\n" +
 	"\x06grants\x18( \x03(\v2\x18.drainless.v1.KnownGrantR\x06grants\x12.\n" +
 	"\x13last_voting_version\x182 \x01(\rR\x11lastVotingVersion\x12(\n" +
-	"\x10has_lost_commits\x183 \x01(\bR\x0ehasLostCommits\"U\n" +
+	"\x10has_lost_commits\x183 \x01(\bR\x0ehasLostCommits\"t\n" +
 	"\n" +
 	"KnownGrant\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xd4\b\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xd4\b\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +

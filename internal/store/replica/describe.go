@@ -75,7 +75,7 @@ func (s *segment) appendDescription(reports []*nodepb.SegmentReport, requestID u
 		WasComplete: s.wasComplete, HasLostCommits: s.hasLostCommits, JoinedVersion: s.joinedVersion, LastVotingVersion: s.getLastVotingVersion(),
 	}
 	for _, grant := range s.state.Grants {
-		encoded.Description.Grants = append(encoded.Description.Grants, &nodepb.KnownGrant{Number: grant.Number, Holder: grant.Host, BootId: grant.BootID})
+		encoded.Description.Grants = append(encoded.Description.Grants, &nodepb.KnownGrant{Number: grant.Number, Holder: grant.Host, BootId: grant.BootID, AttemptId: grant.Attempt})
 		if !grant.IsStopMark() {
 			encoded.Description.GrantHolders = append(encoded.Description.GrantHolders, grant.Host)
 		}

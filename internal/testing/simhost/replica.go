@@ -189,7 +189,7 @@ func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*n
 	}
 	var grants []*nodepb.KnownGrant
 	for _, grant := range disk.grants {
-		grants = append(grants, &nodepb.KnownGrant{Number: grant.Number, Holder: grant.Host, BootId: grant.BootID})
+		grants = append(grants, &nodepb.KnownGrant{Number: grant.Number, Holder: grant.Host, BootId: grant.BootID, AttemptId: grant.Attempt})
 	}
 	for index := range uint32(vdisk.MaxSegmentCount) {
 		key := segmentKey{vdisk.ID(request.DiskId), index}

@@ -61,6 +61,24 @@ func (m *Manager) FindOrphanDisk(diskID uint64) (exists bool, absentNames []stri
 	return false, absentNames[:vdisk.Quorum]
 }
 
+// CountOrphanIDs returns the number of disks without a record that a store has reported in this term.
+func (m *Manager) CountOrphanIDs() int { return len(m.orphanDiskIDs) }
+
+// ListOrphanIDs returns the ids of those disks, sorted.
+func (m *Manager) ListOrphanIDs() []uint64 { return slices.Sorted(maps.Keys(m.orphanDiskIDs)) }
+
+// ListAttemptIDs returns those of the grants that the replicas of the first segment know.
+func (survey *Survey) ListAttemptIDs() (attemptIDs []uint64) {
+	for _, found := range survey.replicas[0] {
+		for _, grant := range found.Grants {
+			if grant.AttemptId != 0 && !slices.Contains(attemptIDs, grant.AttemptId) {
+				attemptIDs = append(attemptIDs, grant.AttemptId)
+			}
+		}
+	}
+	return attemptIDs
+}
+
 const orphanRemedy = "`disk orphans` lists such disks, and `disk adopt` gives each a record, after which it can be moved or deleted"
 
 // describeOrphans returns "" if orphans is empty.
