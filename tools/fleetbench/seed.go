@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/etcd"
@@ -243,6 +244,7 @@ func (b *benchmark) seedEtcd(ctx context.Context, plan *cluster.Plan, records []
 		return err
 	}
 	election := etcd.NewElection(members[0].Client, "seed", controllers[0].Address, nil, logger)
+	election.NewIndex = func() etcd.Index { return core.NewIndex() } // It shares the segments that a further term reads.
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	for len(records) > 0 {

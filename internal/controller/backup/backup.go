@@ -5,13 +5,14 @@ package backup
 
 import (
 	"bufio"
-	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	apiv1 "drainless/api/v1"
@@ -22,8 +23,9 @@ const (
 	// FormatVersion is the version of the file, apart from that of its records.
 	FormatVersion = 1
 
-	headerFormat = "drainless backup %d\n"
-	maxPageBytes = 64 << 20
+	headerFormat       = "drainless backup %d\n"
+	maxPageBytes       = 64 << 20
+	maxQueuedPageCount = 16
 )
 
 var errUnknownFile = errors.New("the file is truncated, or is not from 'drainless controller backup'")
@@ -47,26 +49,51 @@ func Save(ctx context.Context, client apiv1.BackupServiceClient, path string, ov
 	return summary, err
 }
 
+// writePages fetches, compresses and decodes concurrently, since it must have the last page before etcd compacts their revision.
 func writePages(ctx context.Context, client apiv1.BackupServiceClient, output io.Writer, saved *inventory) (summary Summary, err error) {
-	compressor := gzip.NewWriter(output)
-	if _, err := fmt.Fprintf(compressor, headerFormat, FormatVersion); err != nil {
-		return summary, err
-	}
-	for request := (&apiv1.ExportRecordsRequest{}); ; {
-		page, err := client.ExportRecords(ctx, request)
-		if err != nil {
-			return summary, err
+	group, ctx := errgroup.WithContext(ctx)
+	unwritten, undecoded := make(chan *apiv1.RecordPage, maxQueuedPageCount), make(chan *apiv1.RecordPage, maxQueuedPageCount)
+	group.Go(func() error {
+		for page := range undecoded {
+			_ = saved.addPage(page)
 		}
-		if _, err := protodelim.MarshalTo(compressor, page); err != nil {
-			return summary, err
+		return nil
+	})
+	group.Go(func() error {
+		defer close(undecoded)
+		compressor := gzip.NewWriter(output)
+		if _, err := fmt.Fprintf(compressor, headerFormat, FormatVersion); err != nil {
+			return err
 		}
-		_ = saved.addPage(page)
-		summary = Summary{page.Revision, summary.RecordCount + len(page.Records)}
-		if page.NextKey == "" {
-			return summary, compressor.Close()
+		for page := range unwritten {
+			if _, err := protodelim.MarshalTo(compressor, page); err != nil {
+				return err
+			}
+			summary = Summary{page.Revision, summary.RecordCount + len(page.Records)}
+			undecoded <- page
 		}
-		request = &apiv1.ExportRecordsRequest{Revision: page.Revision, NextKey: page.NextKey}
-	}
+		return compressor.Close()
+	})
+	group.Go(func() error {
+		defer close(unwritten)
+		for request := (&apiv1.ExportRecordsRequest{}); ; {
+			page, err := client.ExportRecords(ctx, request)
+			if err != nil {
+				return err
+			}
+			select {
+			case unwritten <- page:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if page.NextKey == "" {
+				return nil
+			}
+			request = &apiv1.ExportRecordsRequest{Revision: page.Revision, NextKey: page.NextKey}
+		}
+	})
+	err = group.Wait()
+	return summary, err
 }
 
 // Read calls visit for each page. Only a nil result shows that the pages were intact and complete.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -32,7 +33,7 @@ func (i *inventory) addPage(page *apiv1.RecordPage) error {
 		i.leadership, _ = record.DecodeLeadership(page.Leadership)
 	}
 	for _, entry := range page.Records {
-		switch value, _ := record.Decode(entry.Key, entry.Value); value := value.(type) {
+		switch value := decodeDiskOrTombstone(entry).(type) {
 		case *record.Disk:
 			i.diskNames[value.Id] = value.Name
 		case *record.Tombstone:
@@ -42,6 +43,14 @@ func (i *inventory) addPage(page *apiv1.RecordPage) error {
 		}
 	}
 	return nil
+}
+
+// decodeDiskOrTombstone returns nil for any other record.
+func decodeDiskOrTombstone(entry *apiv1.ExportedRecord) (value record.Record) {
+	if strings.HasPrefix(entry.Key, "disk/") || strings.HasPrefix(entry.Key, "tombstone/") {
+		value, _ = record.Decode(entry.Key, entry.Value)
+	}
+	return value
 }
 
 // checkCoverage fails if the backup at path has a disk that i neither has nor knows as

@@ -73,6 +73,7 @@ type Election struct {
 	client        *clientv3.Client
 	name, address string
 	originHash    uint32
+	pageSize      int64
 	logger        *slog.Logger
 	warnings      rate.Sometimes
 	// followedTerm is the latest term of another controller.
@@ -93,7 +94,7 @@ type Election struct {
 func NewElection(client *clientv3.Client, name, address string, processOrigin *nodepb.Origin, logger *slog.Logger) *Election {
 	location := fmt.Appendln(nil, address, processOrigin.GetMachineId(), processOrigin.GetHardwareIds(), processOrigin.GetDirectory())
 	return &Election{
-		client: client, name: name, address: address, originHash: crc32.ChecksumIEEE(location), logger: logger,
+		client: client, name: name, address: address, originHash: crc32.ChecksumIEEE(location), logger: logger, pageSize: loadPageSize,
 		leadership: &record.Leadership{}, termChanged: make(chan struct{}), warnings: rate.Sometimes{Interval: commitTimeout},
 	}
 }
@@ -194,7 +195,7 @@ func (c *cache) putRecord(value record.Record) {
 	}
 }
 
-// applyPage is apply for each of entries. It decodes in parallel, since a load must end before etcd compacts its revision.
+// applyPage is apply for each of entries. It decodes them in parallel.
 func (c *cache) applyPage(entries []*mvccpb.KeyValue) error {
 	for index, decoded := range parallel.Map(entries, func(entry *mvccpb.KeyValue) record.Record {
 		decoded, _ := record.Decode(strings.TrimPrefix(string(entry.Key), keyPrefix), entry.Value) // apply takes the leader key, and reports any error.
@@ -273,13 +274,9 @@ func (e *Election) followWatch(ctx context.Context, state *cache, takeover *time
 				return nil, clock.Sleep(ctx, retryDelay)
 			}
 			silence.Stop()
-			if err := e.checkContinuity(ctx, state, response.Events); err != nil {
+			if err := e.followEvents(ctx, state, response.Events); err != nil {
 				return nil, err
 			}
-			if err := state.applyEvents(response.Events); err != nil {
-				return nil, err
-			}
-			e.followLeader(state)
 			takeover.Reset(e.getTakeoverDelay(state))
 			silence.Reset(minWatchSilence)
 		case <-takeover.C:
@@ -289,6 +286,17 @@ func (e *Election) followWatch(ctx context.Context, state *cache, takeover *time
 			takeover.Reset(retryDelay)
 		}
 	}
+}
+
+func (e *Election) followEvents(ctx context.Context, state *cache, events []*clientv3.Event) error {
+	if err := e.checkContinuity(ctx, state, events); err != nil {
+		return err
+	}
+	if err := state.applyEvents(events); err != nil {
+		return err
+	}
+	e.followLeader(state)
+	return nil
 }
 
 // checkContinuity fails unless events continue the history that state has. A watch resumes at a
@@ -341,6 +349,9 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 			return nil, err
 		}
 	}
+	watchCtx, cancelWatch := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "drainless-watch", rand.Text()))
+	defer cancelWatch()
+	var events clientv3.WatchChan
 	for page, isLastPage := (keyPage{entries: response.Kvs}), false; ; isLastPage = page.nextCursor == "" {
 		if err := state.applyPage(page.entries); err != nil {
 			return nil, err
@@ -351,11 +362,37 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 			state.updateTime = time.Now()
 			return state, nil
 		}
+		// Each page is of the revision that the earlier ones have reached, so a slow load does not outlast its revision.
+		if events == nil && page.nextCursor != "" {
+			timeout := time.AfterFunc(commitTimeout, cancelWatch)
+			events = e.client.Watch(watchCtx, keyPrefix, clientv3.WithPrefix(), clientv3.WithRev(state.revision+1))
+			timeout.Stop()
+		}
+		if err := e.followReceivedEvents(ctx, state, events); err != nil {
+			return nil, err
+		}
 		pageCtx, cancel := context.WithTimeout(ctx, loadTimeout)
-		page, err = readPage(pageCtx, e.client, page.nextCursor, state.revision, loadPageSize)
+		page, err = readPage(pageCtx, e.client, page.nextCursor, state.revision, e.pageSize)
 		cancel()
 		if err != nil {
 			return nil, err
+		}
+	}
+}
+
+// followReceivedEvents does not wait for events. A watch that has ended only leaves state at its revision.
+func (e *Election) followReceivedEvents(ctx context.Context, state *cache, events clientv3.WatchChan) error {
+	for {
+		select {
+		case response, isOpen := <-events:
+			if !isOpen || response.Err() != nil {
+				return nil
+			}
+			if err := e.followEvents(ctx, state, response.Events); err != nil {
+				return err
+			}
+		default:
+			return nil
 		}
 	}
 }

@@ -1,0 +1,4 @@
+package etcd
+
+// SetPageSize replaces loadPageSize.
+func (e *Election) SetPageSize(size int64) { e.pageSize = size }
