@@ -209,7 +209,7 @@ func (b *benchmark) startFleet(ctx context.Context) (err error) {
 	fmt.Println("Fleet")
 	printFigure("real", "%d controllers with etcd, %d hosts, %d guests, 3 store nodes", b.controllerCount, b.realHostCount, guestsPerHost*b.realHostCount)
 	printFigure("simulated, each with its own TLS stream", "%d hosts, %d VMs, %d store nodes, %d segments, %d cells",
-		b.hostCount, seeded.vmCount, b.getStoreCount(), seeded.segmentCount, seeded.layout.GetCount())
+		b.getConnectedHostCount(), seeded.vmCount, b.getStoreCount(), seeded.segmentCount, seeded.layout.GetCount())
 	printFigure("pairs of store nodes that share a segment", "%.1f%%", 200*float64(seeded.storePairCount)/float64(b.getStoreCount()*(b.getStoreCount()-1)))
 	if err := b.waitForAllNodes(ctx); err != nil {
 		return err
@@ -286,7 +286,7 @@ func (b *benchmark) waitForStatus(ctx context.Context, subject string, isDone fu
 
 func (b *benchmark) waitForAllNodes(ctx context.Context) error {
 	return b.waitForStatus(ctx, "every node", func(status *apiv1.ClusterStatus) bool {
-		return int(status.ConnectedHostCount) == b.hostCount+b.realHostCount && int(status.ConnectedStoreCount) == b.getStoreCount()+3-b.failedStoreCount &&
+		return int(status.ConnectedHostCount) == b.getConnectedHostCount()+b.realHostCount && int(status.ConnectedStoreCount) == b.getStoreCount()+3-b.failedStoreCount &&
 			countConnected(status) == b.controllerCount
 	})
 }

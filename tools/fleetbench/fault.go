@@ -135,7 +135,11 @@ func (b *benchmark) verifyRecords(ctx context.Context) error {
 		for _, v := range vms {
 			b.hostsByVM[v.Spec.Name] = v.Host
 			running, placement := world.ListRunningHosts(v.Spec.Id), [2]string{v.Spec.Group, v.Host}
-			if v.State != apiv1.VmState_VM_STATE_RUNNING || v.Spec.Pool == simulatedPool && !slices.Equal(running, []string{v.Host}) {
+			expectedState := apiv1.VmState_VM_STATE_RUNNING
+			if b.absentHostCount > 0 && v.Spec.Pool == simulatedPool && v.Host >= formatHostName(b.getConnectedHostCount()) {
+				expectedState = apiv1.VmState_VM_STATE_UNREACHABLE
+			}
+			if v.State != expectedState || v.Spec.Pool == simulatedPool && !slices.Equal(running, []string{v.Host}) {
 				problems = append(problems, fmt.Sprintf("%s is %s on %q and runs on %v", v.Spec.Name, v.State, v.Host, running))
 			}
 			if v.Spec.Group != "" && groupHosts[placement] {

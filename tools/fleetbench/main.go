@@ -21,7 +21,7 @@ type settings struct {
 	hostCount, controllerCount, realHostCount   int
 	binary, directory, stepNames                string
 	diskMebibytes                               uint64
-	snapshotsPerVM                              int
+	snapshotsPerVM, absentHostCount             int
 	isCoreOnly                                  bool
 	timeScale                                   float64
 	medianTransfer, sustainTime, storeDeadAfter time.Duration
@@ -31,6 +31,8 @@ type settings struct {
 func (s settings) getWaveHostCount() int { return s.hostCount * 3 / 40 }
 func (s settings) getConcurrency() int   { return s.hostCount / 20 }
 func (s settings) getStoreCount() int    { return s.hostCount / diskplan.HostsPerStore }
+
+func (s settings) getConnectedHostCount() int { return s.hostCount - s.absentHostCount }
 
 func main() {
 	if err := run(); err != nil {
@@ -49,6 +51,7 @@ func run() error {
 	flag.IntVar(&s.realHostCount, "real-hosts", 6, "real hosts, with two real guests each")
 	flag.Uint64Var(&s.diskMebibytes, "disk-mib", 0, "size of each simulated VM's only disk (default: two disks of 100 GiB to 4 TiB)")
 	flag.IntVar(&s.snapshotsPerVM, "snapshots-per-vm", 0, "snapshots of each simulated VM")
+	flag.IntVar(&s.absentHostCount, "absent-hosts", 0, "the last simulated hosts, which have records and never connect; they let a smaller machine run the step snapshots")
 	flag.StringVar(&s.binary, "binary", "bin/drainless", "the drainless executable")
 	flag.StringVar(&s.directory, "directory", "", "directory for etcd's data and the logs, which is kept (default: a temporary one)")
 	flag.DurationVar(&s.medianTransfer, "median-transfer", 2*time.Second, "median of the uneven pre-copy times")
@@ -67,6 +70,8 @@ func run() error {
 		return fmt.Errorf("-disk-mib is %d, expected at most %d", s.diskMebibytes, 64<<20)
 	case s.snapshotsPerVM < 0 || s.snapshotsPerVM > vdisk.MaxSnapshotCount:
 		return fmt.Errorf("-snapshots-per-vm is %d, expected 0 to %d", s.snapshotsPerVM, vdisk.MaxSnapshotCount)
+	case s.absentHostCount < 0 || s.absentHostCount >= s.hostCount || s.absentHostCount%2 != 0:
+		return fmt.Errorf("-absent-hosts is %d, expected an even number below -hosts", s.absentHostCount)
 	case s.sustainTime < time.Minute:
 		return fmt.Errorf("-sustain-time is %s, expected at least 1m", s.sustainTime)
 	case s.controllerCount < 3:

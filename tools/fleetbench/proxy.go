@@ -47,11 +47,13 @@ type proxyConfig struct {
 	AuthorityDirectory, CredentialsDirectory string
 }
 
-func (s settings) getProxyCount() int { return (s.hostCount + maxHostsPerProxy - 1) / maxHostsPerProxy }
+func (s settings) getProxyCount() int {
+	return (s.getConnectedHostCount() + maxHostsPerProxy - 1) / maxHostsPerProxy
+}
 
 // listProxyHosts deals the hosts to the proxies in turn, since a wave takes consecutive ones.
 func (s settings) listProxyHosts(proxyIndex int) (hostIndexes []int) {
-	for index := proxyIndex; index < s.hostCount; index += s.getProxyCount() {
+	for index := proxyIndex; index < s.getConnectedHostCount(); index += s.getProxyCount() {
 		hostIndexes = append(hostIndexes, index)
 	}
 	return hostIndexes

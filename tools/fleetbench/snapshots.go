@@ -46,7 +46,7 @@ func (b *benchmark) rotateSnapshots(ctx context.Context) error {
 	for range max(b.hostCount/hostsPerRotator, 1) {
 		group.Go(func() error {
 			for !isDone.Load() {
-				if err := b.rotateVM(groupCtx, int(startedCount.Add(1)-1), vmCount, &failedCount); err != nil {
+				if err := b.rotateVM(groupCtx, int(startedCount.Add(1)-1), vmsPerHost*b.getConnectedHostCount(), &failedCount); err != nil {
 					return err
 				}
 			}
