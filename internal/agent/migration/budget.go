@@ -19,10 +19,11 @@ const (
 	largeFrameSlotCount = 4
 )
 
-// peerBudget bounds what other hosts can make this one compute, and allocate without a grant. A grant
+// peerBudget bounds what other hosts can make this one receive and compute, and allocate without a grant. A grant
 // creates at most one copy, so the capacity of the host bounds the other connections.
 type peerBudget struct {
 	loadSlots       *loadSlots
+	sources         *sourceSet
 	largeFrameSlots *semaphore.Weighted
 
 	mutex         sync.Mutex
@@ -48,7 +49,10 @@ type unprovenConnection struct {
 }
 
 func newPeerBudget() *peerBudget {
-	return &peerBudget{loadSlots: &loadSlots{slotCount: getLoadSlotCount()}, largeFrameSlots: semaphore.NewWeighted(largeFrameSlotCount), peers: map[string]*peerUsage{}}
+	return &peerBudget{
+		loadSlots: &loadSlots{slotCount: getLoadSlotCount()}, sources: &sourceSet{sources: map[string]*activeSource{}},
+		largeFrameSlots: semaphore.NewWeighted(largeFrameSlotCount), peers: map[string]*peerUsage{},
+	}
 }
 
 // admitConnection makes room by closing the oldest connection of the peer that has the most.

@@ -116,9 +116,8 @@ func (l *outgoingLink) openChannel() (*outgoingChannel, error) {
 
 func (c *outgoingChannel) SendChunk(parts ...[]byte) error {
 	defer c.yielding.Do(processors.Yield)
-	chunkBytes := sumLengths(parts)
-	return c.link.sendPaced(c.paced, chunkBytes, true, func() error {
-		c.header = frame.AppendHeader(c.header[:0], frameChunk, chunkBytes)
+	return c.link.sendPaced(c.stream, c.paced, parts, true, func() error {
+		c.header = frame.AppendHeader(c.header[:0], frameChunk, sumLengths(parts))
 		c.parts = append(append(c.parts[:0], c.header), parts...)
 		c.recordProgress()
 		return c.useWriter(func() error { return c.conn.WriteParts(c.parts) })
@@ -126,7 +125,7 @@ func (c *outgoingChannel) SendChunk(parts ...[]byte) error {
 }
 
 func (c *outgoingChannel) IsFast() bool {
-	return c.link.limiter == nil && c.endpoint.config.Pacer.GetWindowBytes() >= maxChannelCount*vmm.MaxChunkBytes
+	return c.link.limiter == nil && c.link.flow.GetWindowBytes() >= maxChannelCount*vmm.MaxChunkBytes
 }
 
 func (c *outgoingChannel) WaitForChunkAck() error {
@@ -198,6 +197,7 @@ func (s *stream) serveChannel(join []byte, reader *frame.Reader) error {
 				_, err = io.Copy(io.Discard, payload)
 			}
 			recordProgress()
+			s.endpoint.budget.sources.recordChunk(owner)
 			yielding.Do(processors.Yield)
 		default:
 			err = fmt.Errorf("a channel has a frame of kind %d with %d bytes, expected only memory", kind, payloadBytes)

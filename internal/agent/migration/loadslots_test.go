@@ -91,6 +91,8 @@ func (c *bufferedConn) TryRead(destination []byte) (int, error) {
 	return copy(destination, c.received.Next(len(destination))), nil
 }
 
+func (c *bufferedConn) Write(data []byte) (int, error) { return len(data), nil }
+
 func (c *bufferedConn) Read(destination []byte) (int, error) {
 	if c.received.Len() > 0 {
 		return c.TryRead(destination)

@@ -36,7 +36,6 @@ type outgoingLink struct {
 	limiter      *rate.Limiter
 	precopyCtx   context.Context
 	endPrecopy   context.CancelFunc
-	flow         *pacer.Flow
 	paced        *pacer.Connection
 	channelCount int
 	// isInBulk is true during SendBulk.
@@ -55,17 +54,17 @@ func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link
 	e.reachPhase(*event, PhasePrepare)
 	l := &outgoingLink{
 		ctx: ctx, destination: &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress},
-		flow: e.config.Pacer.NewFlow(command.Assignment.Spec.MemoryBytes),
 	}
+	flow := e.config.Pacer.NewFlow(command.Assignment.Spec.MemoryBytes)
 	s, err := e.dialStream(ctx, e.config.Transport.WithUnsentLimit(maxUnsentBytes).WithSocketControl(func(_, _ string, socket syscall.RawConn) error {
-		l.paced = l.flow.AddSocket(socket)
+		l.paced = flow.AddSocket(socket)
 		return nil
 	}), l.destination, peerTimeout)
 	if err != nil {
 		return nil, attributeDialError(err)
 	}
 	s.key, s.phaseEvent = attemptKey{command.Assignment.Spec.Id, command.Assignment.AttemptId}, event
-	s.commitRepetitions = make(chan *handoff.Message, 1)
+	s.flow, s.commitRepetitions = flow, make(chan *handoff.Message, 1)
 	e.streams.Store(s.key, s)
 	go func() {
 		err := fmt.Errorf("the stream to %s ended: %w", command.Destination, s.readFrames(idleTimeout))
@@ -142,14 +141,15 @@ func (l *outgoingLink) SendChunk(parts ...[]byte) error {
 	if l.precopyCtx.Err() == nil {
 		defer processors.Yield()
 	}
-	return l.sendPaced(l.paced, sumLengths(parts), l.isInBulk, func() error { return l.writeFrame(frameChunk, false, parts...) })
+	return l.sendPaced(l.stream, l.paced, parts, l.isInBulk, func() error { return l.writeFrame(frameChunk, false, parts...) })
 }
 
-// sendPaced runs write, which sends byteCount on connection, once that is its turn. Nothing waits in the pause.
-func (l *outgoingLink) sendPaced(connection *pacer.Connection, byteCount int, isBulk bool, write func() error) error {
+// sendPaced runs write, which sends the chunk in parts on s, in a turn of its connection. Nothing waits in the pause.
+func (l *outgoingLink) sendPaced(s *stream, connection *pacer.Connection, parts [][]byte, isBulk bool, write func() error) error {
 	if l.precopyCtx.Err() != nil {
 		return write()
 	}
+	byteCount := sumLengths(parts)
 	if l.limiter != nil {
 		if err := l.limiter.WaitN(l.precopyCtx, byteCount); err != nil && l.precopyCtx.Err() == nil {
 			return err
@@ -160,8 +160,12 @@ func (l *outgoingLink) sendPaced(connection *pacer.Connection, byteCount int, is
 		l.endpoint.config.Pauses.WaitForPausesUntil(l.yieldCtx.Done())
 	}
 	if byteCount >= minPacedBytes {
-		connection.BeginWrite(l.yieldCtx, byteCount)
+		pieceBytes := min(byteCount, connection.GetMaxWriteBytes())
+		connection.BeginWrite(l.yieldCtx, pieceBytes)
 		defer connection.EndWrite()
+		if pieceBytes < byteCount && l.yieldCtx.Err() == nil {
+			return l.sendPieces(s, connection, parts, pieceBytes)
+		}
 	}
 	return write()
 }

@@ -51,6 +51,7 @@ func (s *stream) handleFrame(kind byte, payload []byte) error {
 		default: // Nothing waits for the answer to a loss probe.
 		}
 	case frameLaunched:
+		s.applySourceReport(payload)
 		task.SendSignal(s.launched)
 	case framePauseNotice:
 		s.endYielding()
@@ -86,6 +87,9 @@ func (s *stream) loadChunk(chunk []byte) {
 	if s.input.endLoad(); err != nil {
 		s.failIncoming(err)
 	} else if s.endPause == nil {
+		if len(chunk) >= minPacedBytes {
+			s.endpoint.budget.sources.recordChunk(s)
+		}
 		processors.Yield()
 	}
 }
@@ -147,7 +151,7 @@ func (s *stream) handleMessage(message *handoff.Message) error {
 			s.channelTarget.Store(target)
 			s.endpoint.streams.Store(s.key, s)
 			go s.reserveReplayHeap(message.ExpectedReplayCount)
-			created.NotifyLaunched(func() error { return s.writeFrame(frameLaunched, true) })
+			created.NotifyLaunched(func() error { return s.endpoint.budget.sources.reportLaunch(s) })
 		}
 	})
 	if message.Kind == handoff.Kind_KIND_COMMIT {

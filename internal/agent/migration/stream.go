@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"drainless/internal/agent/pacer"
 	"drainless/internal/handoff"
 	"drainless/internal/rpc/frame"
 	"drainless/internal/rpc/transport"
@@ -37,7 +38,8 @@ const (
 	// Without a payload it says that the pause has begun. With one, the guest still runs,
 	// and its byte is the time until the pause, in units of leadUnit and rounded up.
 	framePauseNotice
-	// frameLaunched says that the destination's VMM can take chunks.
+	// frameLaunched says that the destination's VMM can take chunks. It holds a sourceReport, and
+	// is repeated when that changes. Release 49cfade5 ignores the payload and the repetitions.
 	frameLaunched
 	// frameCompletions holds a handoff.Completions.
 	frameCompletions
@@ -82,6 +84,10 @@ type stream struct {
 	endYielding context.CancelFunc
 	// channelTarget is nil unless the stream's Prepare has created a copy.
 	channelTarget atomic.Pointer[channelTarget]
+	// hasLoadedChunk is set by sourceSet.recordChunk, whose mutex guards it.
+	hasLoadedChunk bool
+	// flow is nil except on a source's own stream.
+	flow *pacer.Flow
 	// version is the highest protocol version that both hosts have.
 	version uint32
 	// key is the attempt whose Prepare the stream has carried, if any.

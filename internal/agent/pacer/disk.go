@@ -10,46 +10,81 @@ import (
 const (
 	// Pre-copy yields to more than maxDiskBacklogBytes, unless the link has been free within freeLinkMemoryTime.
 	maxDiskBacklogBytes = 64 << 10
-	freeLinkMemoryTime  = 50 * time.Millisecond
 	// It still writes once per maxYieldTime.
 	maxYieldTime = 15 * time.Millisecond
+	// A backlog that outlasts saturationTime of yielding belongs to a writer that fills any link. Pre-copy then earns
+	// one byte per diskBytesPerCredit that it delivers. A higher share would overload disks that need 80% of the link.
+	saturationTime     = time.Second
+	diskBytesPerCredit = 4
+	maxCreditBytes     = 4 << 20
+	// Time without a backlog counts recoveryFactor times against saturationTime.
+	recoveryFactor = 4
 	// A poll reads the connections that had a backlog, and polledDiskConnectionCount others in turn.
 	polledDiskConnectionCount = 8
 )
 
-// diskConnection returns the bytes that wait for the link. isOpen is false once it has been closed.
-type diskConnection func() (backlogBytes int, isOpen bool)
+// diskStatus is the kernel's state of one connection to the store.
+type diskStatus struct {
+	// backlogBytes wait for the link.
+	backlogBytes      int
+	acknowledgedBytes uint64
+	isClosed          bool
+}
+
+type diskConnection struct {
+	readStatus func() diskStatus
+	status     diskStatus
+}
 
 // diskTraffic has the host's connections to the store. Pacer.mutex guards it.
 type diskTraffic struct {
 	// idle are in the order in which they are read.
-	idle, backlogged []diskConnection
+	idle, backlogged []*diskConnection
 	backlogBytes     int
+	pollTime         time.Time
+	// backlogTime is the recent time with a backlog, up to twice saturationTime.
+	backlogTime time.Duration
+	// creditBytes may be written in spite of the backlog, and of the queue that it builds.
+	creditBytes int
 }
 
 // addDiskConnection also forgets closed connections, which no poll does while the host sends no pre-copy.
-func (p *Pacer) addDiskConnection(connection diskConnection) {
+func (p *Pacer) addDiskConnection(readStatus func() diskStatus) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.disks.pollBacklog()
-	p.disks.idle = append(p.disks.idle, connection)
+	p.disks.pollBacklog(time.Now())
+	p.disks.idle = append(p.disks.idle, &diskConnection{readStatus: readStatus})
 }
 
-func (d *diskTraffic) pollBacklog() {
+func (d *diskTraffic) pollBacklog(now time.Time) {
+	elapsed := min(now.Sub(d.pollTime), saturationTime)
+	if d.pollTime = now; d.backlogBytes > maxDiskBacklogBytes && elapsed < starvationTime {
+		d.backlogTime = min(d.backlogTime+elapsed, 2*saturationTime)
+	} else {
+		d.backlogTime = max(d.backlogTime-recoveryFactor*elapsed, 0)
+	}
 	count := min(len(d.idle), polledDiskConnectionCount)
 	polled := slices.Concat(d.backlogged, d.idle[:count])
 	d.idle, d.backlogged, d.backlogBytes = d.idle[count:], d.backlogged[:0], 0
-	for _, connection := range polled {
-		if backlogBytes, isOpen := connection(); backlogBytes > 0 {
-			d.backlogged, d.backlogBytes = append(d.backlogged, connection), d.backlogBytes+backlogBytes
-		} else if isOpen {
-			d.idle = append(d.idle, connection)
+	for _, c := range polled {
+		previous := c.status
+		if c.status = c.readStatus(); c.status.isClosed {
+			continue
 		}
+		if previous.backlogBytes > 0 {
+			d.creditBytes += int(c.status.acknowledgedBytes-previous.acknowledgedBytes) / diskBytesPerCredit
+		}
+		if c.status.backlogBytes > 0 {
+			d.backlogged, d.backlogBytes = append(d.backlogged, c), d.backlogBytes+c.status.backlogBytes
+		} else {
+			d.idle = append(d.idle, c)
+		}
+	}
+	if d.creditBytes = min(d.creditBytes, maxCreditBytes); d.backlogTime < saturationTime {
+		d.creditBytes = 0
 	}
 }
 
-func (p *Pacer) wasLinkFree(now time.Time) bool { return now.Sub(p.freeTime) < freeLinkMemoryTime }
-
 func (p *Pacer) mustYieldToDisks(now time.Time) bool {
-	return p.disks.backlogBytes > maxDiskBacklogBytes && !p.wasLinkFree(now) && now.Sub(p.admissionTime) < maxYieldTime
+	return p.disks.backlogBytes > maxDiskBacklogBytes && !p.link.wasFree(now) && now.Sub(p.admissionTime) < maxYieldTime
 }

@@ -6,7 +6,6 @@
 package pacer
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -14,19 +13,8 @@ import (
 )
 
 const (
-	// minWindowBytes per round trip is the rate that pre-copy keeps under any other load.
-	minWindowBytes = 512 << 10
-	// queueTime is the delay that pre-copy may add to the link, and up to maxJitterTime more where round trips vary.
-	queueTime     = 3 * time.Millisecond
-	maxJitterTime = 6 * time.Millisecond
-	// A write of minProbeBytes that is acknowledged within freeLinkTime proves that the link has no queue. The other
-	// writes then wait for a CPU of either host, which a small window cannot help, so it doubles up to maxFreeWindowBytes.
-	minProbeBytes      = 240 << 10
-	freeLinkTime       = time.Millisecond
-	maxFreeWindowBytes = 64 << 20
 	// The kernel signals no acknowledgement, so a full window is read again periodically.
-	pollInterval    = 500 * time.Microsecond
-	minRateInterval = 5 * time.Millisecond
+	pollInterval = 500 * time.Microsecond
 	// Reading a socket's status waits for the write in progress, so a poll skips the writes younger than minPolledWriteTime.
 	minPolledWriteTime = 5 * time.Millisecond
 	// A write that lasts longer than maxWriteTime waits for its peer, and needs no CPU.
@@ -59,27 +47,17 @@ type Pacer struct {
 	pollTime  time.Time
 
 	disks diskTraffic
-	// freeTime is that of the last proof of a free link, and admissionTime that of the last write.
-	freeTime, admissionTime time.Time
+	// admissionTime is that of the last write.
+	admissionTime time.Time
 
-	bytesPerSecond float64
-	// deliveredBytes and the highest roundTrip and jitter have been seen since rateTime.
-	deliveredBytes    uint64
-	roundTrip, jitter time.Duration
-	rateTime          time.Time
-	windowBytes       int
+	// link is the window of the host's own link, and destinations are by name.
+	link         window
+	destinations map[string]*destination
 }
 
 // New returns a Pacer that keeps at most maxWriterCount CPUs busy.
 func New(maxWriterCount int) *Pacer {
-	return &Pacer{maxWriterCount: maxWriterCount, windowBytes: minWindowBytes}
-}
-
-// GetWindowBytes returns the bytes that all pre-copies may now have in flight.
-func (p *Pacer) GetWindowBytes() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.windowBytes
+	return &Pacer{maxWriterCount: maxWriterCount, link: window{minBytes: minWindowBytes, sizeBytes: minWindowBytes}, destinations: map[string]*destination{}}
 }
 
 // Flow is the pre-copy of one VM.
@@ -88,11 +66,30 @@ type Flow struct {
 	// firstRoundBytes have yet to be sent. It is zero in the later rounds.
 	firstRoundBytes int64
 	writeTime       time.Time
+	// destination is nil until SetSourceCount.
+	destination *destination
 }
 
 // NewFlow returns a Flow whose first round has memoryBytes.
 func (p *Pacer) NewFlow(memoryBytes uint64) *Flow {
 	return &Flow{pacer: p, firstRoundBytes: int64(memoryBytes), writeTime: time.Now()}
+}
+
+// GetWindowBytes returns the bytes that the host may now have in flight to the flow's destination.
+func (f *Flow) GetWindowBytes() int {
+	f.pacer.mutex.Lock()
+	defer f.pacer.mutex.Unlock()
+	if d := f.destination; d != nil && d.isShared {
+		return min(d.sizeBytes, f.pacer.link.sizeBytes)
+	}
+	return f.pacer.link.sizeBytes
+}
+
+// iterateWindows yields the windows that the flow's bytes occupy.
+func (f *Flow) iterateWindows(yield func(*window) bool) {
+	if yield(&f.pacer.link) && f.destination != nil {
+		yield(&f.destination.window)
+	}
 }
 
 // EndFirstRound puts the flow ahead of all first rounds: a slow later round would throttle its guest.
@@ -111,9 +108,9 @@ type Connection struct {
 
 	status Status
 	// writeBytes is the size of the write that waits, or that began at writeTime.
-	writeBytes              int
-	isWriting, isActive     bool
-	writeTime, progressTime time.Time
+	writeBytes                        int
+	isWriting, isActive, isContinuing bool
+	writeTime, progressTime           time.Time
 	// The last large write ended at probeTime, and is delivered once probeEndBytes are acknowledged.
 	probeTime     time.Time
 	probeEndBytes uint64
@@ -126,8 +123,13 @@ func (f *Flow) AddConnection(readStatus func() Status) *Connection {
 
 // BeginWrite waits until byteCount may be written, or until ctx ends. EndWrite must follow in both cases.
 func (c *Connection) BeginWrite(ctx context.Context, byteCount int) {
+	c.flow.pacer.mutex.Lock()
+	c.waitForAdmission(ctx, byteCount)
+}
+
+// waitForAdmission unlocks Pacer.mutex.
+func (c *Connection) waitForAdmission(ctx context.Context, byteCount int) {
 	p := c.flow.pacer
-	p.mutex.Lock()
 	c.writeBytes, p.waiters = byteCount, append(p.waiters, c)
 	p.admitWaiters()
 	p.mutex.Unlock()
@@ -148,14 +150,19 @@ func (c *Connection) EndWrite() {
 	p, status := c.flow.pacer, c.readStatus()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	c.isWriting = false
+	c.finishWrite(status)
+	p.admitWaiters()
+}
+
+func (c *Connection) finishWrite(status Status) {
+	p := c.flow.pacer
+	c.isWriting, c.isContinuing = false, false
 	// OutstandingBytes omits what exceeds the receiver's window, and the last segment.
 	now, minEndBytes := time.Now(), c.status.AcknowledgedBytes+uint64(c.writeBytes)*3/4
 	if p.updateStatus(c, status, now); c.writeBytes >= minProbeBytes {
 		c.probeTime, c.probeEndBytes = now, max(minEndBytes, c.status.AcknowledgedBytes+uint64(c.status.OutstandingBytes))
 		p.checkProbe(c, now)
 	}
-	p.admitWaiters()
 }
 
 func (p *Pacer) updateStatus(c *Connection, status Status, now time.Time) {
@@ -163,8 +170,9 @@ func (p *Pacer) updateStatus(c *Connection, status Status, now time.Time) {
 		return // A poll has overtaken EndWrite.
 	}
 	if status.AcknowledgedBytes > c.status.AcknowledgedBytes {
-		p.deliveredBytes += status.AcknowledgedBytes - c.status.AcknowledgedBytes
-		p.roundTrip, p.jitter, c.progressTime = max(p.roundTrip, status.MinRoundTrip), max(p.jitter, status.Jitter), now
+		deliveredBytes := status.AcknowledgedBytes - c.status.AcknowledgedBytes
+		p.link.recordDelivery(deliveredBytes, c.flow.destination.recordDelivery(deliveredBytes, status, now))
+		c.progressTime = now
 	}
 	c.status = status
 	p.checkProbe(c, now)
@@ -172,14 +180,16 @@ func (p *Pacer) updateStatus(c *Connection, status Status, now time.Time) {
 
 func (p *Pacer) checkProbe(c *Connection, now time.Time) {
 	if c.status.AcknowledgedBytes >= c.probeEndBytes && now.Sub(c.probeTime) < freeLinkTime {
-		p.freeTime = now
+		for w := range c.flow.iterateWindows {
+			w.freeTime = now
+		}
 	}
 }
 
 // pollConnections reads every active connection, and resizes the window once per interval.
 func (p *Pacer) pollConnections(now time.Time) {
-	if p.pollTime = now; !p.wasLinkFree(now) {
-		p.disks.pollBacklog()
+	if p.pollTime = now; !p.link.wasFree(now) {
+		p.disks.pollBacklog(now)
 	}
 	p.activeConnections = slices.DeleteFunc(p.activeConnections, func(c *Connection) bool {
 		if !c.isWriting || now.Sub(c.writeTime) >= minPolledWriteTime {
@@ -188,29 +198,46 @@ func (p *Pacer) pollConnections(now time.Time) {
 		c.isActive = c.isWriting || c.status.OutstandingBytes > 0
 		return !c.isActive
 	})
-	if elapsed := now.Sub(p.rateTime); elapsed >= max(minRateInterval, 2*p.roundTrip) && p.deliveredBytes > 0 {
-		p.bytesPerSecond = (p.bytesPerSecond + float64(p.deliveredBytes)/elapsed.Seconds()) / 2
-		windowTime := 2*p.roundTrip + queueTime + min(2*p.jitter, maxJitterTime)
-		leastBytes := max(minWindowBytes, p.windowBytes/2)
-		if p.freeTime.After(p.rateTime) {
-			leastBytes = min(2*p.windowBytes, maxFreeWindowBytes)
-		}
-		p.windowBytes = max(leastBytes, int(p.bytesPerSecond*windowTime.Seconds()))
-		p.deliveredBytes, p.roundTrip, p.jitter, p.rateTime = 0, 0, 0, now
-	}
+	p.link.updateSize(now)
 }
 
-func (p *Pacer) hasRoom(now time.Time) bool {
-	var usedBytes, writerCount int
+// countUsedBytes sets usedBytes of the waiters' windows, and returns the number of writes that need a CPU.
+func (p *Pacer) countUsedBytes(now time.Time) (writerCount int) {
+	for _, c := range p.waiters {
+		for w := range c.flow.iterateWindows {
+			w.usedBytes = 0
+		}
+	}
 	for _, c := range p.activeConnections {
+		var usedBytes int
 		if c.isWriting && now.Sub(c.writeTime) < maxWriteTime {
-			usedBytes, writerCount = usedBytes+c.writeBytes, writerCount+1
+			usedBytes, writerCount = c.writeBytes, writerCount+1
 		}
 		if now.Sub(c.progressTime) < stallTime {
 			usedBytes += c.status.OutstandingBytes
 		}
+		for w := range c.flow.iterateWindows {
+			w.usedBytes += usedBytes
+		}
 	}
-	return usedBytes < p.windowBytes && writerCount < p.maxWriterCount && !p.mustYieldToDisks(now)
+	return writerCount
+}
+
+// selectWaiter returns the index of the waiter that may write now, or -1.
+func (p *Pacer) selectWaiter(now time.Time) int {
+	selected := -1
+	if len(p.waiters) == 0 || p.countUsedBytes(now) >= p.maxWriterCount {
+		return selected
+	}
+	if p.disks.creditBytes <= 0 && (!p.link.hasRoom() || p.mustYieldToDisks(now)) {
+		return selected
+	}
+	for index, c := range p.waiters {
+		if c.flow.destination.admitsWrite(now) && (selected < 0 || c.getRank(now) < p.waiters[selected].getRank(now)) {
+			selected = index
+		}
+	}
+	return selected
 }
 
 func (p *Pacer) admitWaiters() {
@@ -218,11 +245,8 @@ func (p *Pacer) admitWaiters() {
 	if len(p.waiters) > 0 && now.Sub(p.pollTime) >= pollInterval {
 		p.pollConnections(now)
 	}
-	for len(p.waiters) > 0 && p.hasRoom(now) {
-		next := slices.MinFunc(p.waiters, func(first, second *Connection) int {
-			return cmp.Compare(first.flow.getRank(now), second.flow.getRank(now))
-		})
-		p.admitWaiter(slices.Index(p.waiters, next), now)
+	for index := p.selectWaiter(now); index >= 0; index = p.selectWaiter(now) {
+		p.admitWaiter(index, now)
 	}
 	if len(p.waiters) == 0 || p.isPolling {
 		return
@@ -239,10 +263,14 @@ func (p *Pacer) admitWaiters() {
 	})
 }
 
-// getRank is lowest for the flow that writes next: a starved one, one in a later round, and then the one that would finish last.
-func (f *Flow) getRank(now time.Time) int64 {
+// getRank is lowest for the connection that writes next: one inside a chunk, and then that of
+// a starved flow, of one in a later round, and of the one that would finish last.
+func (c *Connection) getRank(now time.Time) int64 {
 	const laterRoundRank = -1 << 61
+	f := c.flow
 	switch {
+	case c.isContinuing:
+		return laterRoundRank - 2
 	case now.Sub(f.writeTime) >= starvationTime:
 		return laterRoundRank - 1
 	case f.firstRoundBytes == 0:
@@ -258,6 +286,7 @@ func (p *Pacer) admitWaiter(index int, now time.Time) {
 		c.isActive, c.progressTime, p.activeConnections = true, now, append(p.activeConnections, c)
 	}
 	c.isWriting, c.writeTime, c.flow.writeTime, p.admissionTime = true, now, now, now
+	p.disks.creditBytes = max(p.disks.creditBytes-c.writeBytes, -c.writeBytes)
 	if c.flow.firstRoundBytes > 0 {
 		c.flow.firstRoundBytes = max(1, c.flow.firstRoundBytes-int64(c.writeBytes))
 	}

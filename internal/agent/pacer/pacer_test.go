@@ -2,6 +2,7 @@ package pacer
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -25,6 +26,8 @@ type simulatedLink struct {
 	roundTrip, jitter time.Duration
 	// receiverDelay holds back the acknowledgements of a connection for a part of the time, as an allocation does.
 	receiverDelay time.Duration
+	// isQueueInRoundTrip adds the shortest queue that a connection has met to its MinRoundTrip.
+	isQueueInRoundTrip bool
 
 	mutex    sync.Mutex
 	idleTime time.Time
@@ -40,10 +43,10 @@ func (l *simulatedLink) enqueue(byteCount int) time.Time {
 
 // sendChunks writes on a new connection of flow until ctx ends, and returns the bytes that it has written.
 func (l *simulatedLink) sendChunks(ctx context.Context, flow *Flow) (sentBytes int) {
-	const segmentBytes = 32 << 10
+	const segmentBytes = minPieceBytes
 	var mutex sync.Mutex
 	var acknowledgementTimes []time.Time
-	status := Status{MinRoundTrip: l.roundTrip, Jitter: l.jitter / 4}
+	status := Status{MinRoundTrip: math.MaxInt64, Jitter: l.jitter / 4}
 	connection := flow.AddConnection(func() Status {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -53,8 +56,9 @@ func (l *simulatedLink) sendChunks(ctx context.Context, flow *Flow) (sentBytes i
 		status.OutstandingBytes = len(acknowledgementTimes) * segmentBytes
 		return status
 	})
-	for random := rand.New(rand.NewPCG(1, 1)); ; sentBytes += chunkBytes {
-		if connection.BeginWrite(ctx, chunkBytes); ctx.Err() != nil {
+	for random := rand.New(rand.NewPCG(1, 1)); ; {
+		writeBytes := min(chunkBytes, connection.GetMaxWriteBytes())
+		if connection.BeginWrite(ctx, writeBytes); ctx.Err() != nil {
 			connection.EndWrite()
 			return sentBytes
 		}
@@ -63,9 +67,13 @@ func (l *simulatedLink) sendChunks(ctx context.Context, flow *Flow) (sentBytes i
 		if l.receiverDelay > 0 && random.IntN(8) == 0 {
 			delay += l.receiverDelay
 		}
-		for range chunkBytes / segmentBytes {
+		if status.MinRoundTrip = min(status.MinRoundTrip, time.Until(l.enqueue(0))+l.roundTrip); !l.isQueueInRoundTrip {
+			status.MinRoundTrip = l.roundTrip
+		}
+		for range writeBytes / segmentBytes {
 			acknowledgementTimes = append(acknowledgementTimes, l.enqueue(segmentBytes).Add(delay))
 		}
+		sentBytes += writeBytes
 		mutex.Unlock()
 		if l.receiverDelay > 0 {
 			time.Sleep(encryptionTime)

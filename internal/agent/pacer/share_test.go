@@ -2,31 +2,63 @@ package pacer
 
 import (
 	"context"
-	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"drainless/internal/testing/knownissue"
+	"github.com/stretchr/testify/require"
 )
 
-// sendBulkWrites is a closed-loop writer whose socket always has a backlog. It keeps one write in the link's queue until ctx ends.
-func (l *simulatedLink) sendBulkWrites(ctx context.Context, pacer *Pacer) {
-	const writeBytes, queueDepth = 256 << 10, 32
-	pacer.addDiskConnection(func() (int, bool) { return (queueDepth - 1) * writeBytes, true })
+const diskWriteBytes = 256 << 10
+
+// sendDiskWrites keeps one write in the link's queue while pendingCount is positive, and the others in its socket.
+func (l *simulatedLink) sendDiskWrites(ctx context.Context, pacer *Pacer, pendingCount *atomic.Int64, onCompletion func()) {
+	var acknowledgedBytes atomic.Uint64
+	pacer.addDiskConnection(func() diskStatus {
+		return diskStatus{backlogBytes: int(max(0, pendingCount.Load()-1)) * diskWriteBytes, acknowledgedBytes: acknowledgedBytes.Load()}
+	})
 	for ctx.Err() == nil {
-		time.Sleep(time.Until(l.enqueue(writeBytes)))
+		if pendingCount.Load() == 0 {
+			time.Sleep(100 * time.Microsecond)
+			continue
+		}
+		time.Sleep(time.Until(l.enqueue(diskWriteBytes)))
+		acknowledgedBytes.Add(diskWriteBytes)
+		onCompletion()
 	}
 }
 
-func TestPrecopyKeepsAShareOfTheLinkBesideABulkWriter(t *testing.T) {
-	const linkBytesPerSecond, minShare = 2 * gigabitRate, 0.2
-	var violation error
-	simulate(t, func(_ *testing.T, ctx context.Context, pacer *Pacer) {
-		link := &simulatedLink{bytesPerSecond: linkBytesPerSecond, roundTrip: 100 * time.Microsecond}
-		go link.sendBulkWrites(ctx, pacer)
-		if share := link.runFlows(ctx, pacer.NewFlow(1<<40))[0] / linkBytesPerSecond; share < minShare {
-			violation = fmt.Errorf("pre-copy has %.2f of the link, expected at least %.2f", share, minShare)
+func TestPrecopyKeepsAFifthOfTheLinkBesideABulkWriter(t *testing.T) {
+	for _, bytesPerSecond := range []float64{gigabitRate, 2 * gigabitRate} {
+		simulate(t, func(t *testing.T, _ context.Context, pacer *Pacer) {
+			link, flow := &simulatedLink{bytesPerSecond: bytesPerSecond, roundTrip: 100 * time.Microsecond}, pacer.NewFlow(1<<40)
+			measureShare := func(duration time.Duration) float64 {
+				ctx, cancel := context.WithTimeout(t.Context(), duration)
+				defer cancel()
+				return float64(link.sendChunks(ctx, flow)) / duration.Seconds() / bytesPerSecond
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var pendingCount atomic.Int64
+			pendingCount.Store(32)
+			go link.sendDiskWrites(ctx, pacer, &pendingCount, func() {})
+			measureShare(saturationTime + starvationTime)
+			require.InDelta(t, 0.2, measureShare(time.Second), 0.005, "at %g bytes per second", bytesPerSecond)
+		})
+	}
+}
+
+func TestPrecopyTakesNoShareFromDisksThatNeedMostOfTheLink(t *testing.T) {
+	simulate(t, func(t *testing.T, ctx context.Context, pacer *Pacer) {
+		const diskBytesPerSecond = 0.85 * 4 * gigabitRate
+		link := &simulatedLink{bytesPerSecond: 4 * gigabitRate, roundTrip: 100 * time.Microsecond}
+		var pendingCount atomic.Int64
+		go link.sendDiskWrites(ctx, pacer, &pendingCount, func() { pendingCount.Add(-1) })
+		go link.sendChunks(ctx, pacer.NewFlow(1<<40))
+		for random := rand.New(rand.NewPCG(3, 3)); ctx.Err() == nil; {
+			require.Less(t, float64(pendingCount.Add(1))*diskWriteBytes/diskBytesPerSecond, 0.05, "seconds of backlog")
+			time.Sleep(time.Duration(random.ExpFloat64() * diskWriteBytes / diskBytesPerSecond * float64(time.Second)))
 		}
 	})
-	knownissue.ExpectFailure(t, "bulk-writer-starves-precopy", violation)
 }

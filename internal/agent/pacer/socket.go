@@ -19,11 +19,11 @@ func (f *Flow) AddSocket(socket syscall.RawConn) *Connection {
 
 // AddDiskSocket makes pre-copy yield to a TCP connection to the store. It is a net.Dialer.Control.
 func (p *Pacer) AddDiskSocket(_, _ string, socket syscall.RawConn) error {
-	p.addDiskConnection(func() (backlogBytes int, isOpen bool) {
+	p.addDiskConnection(func() diskStatus {
 		if info := readTCPInfo(socket); info != nil {
-			return getBacklogBytes(info), true
+			return diskStatus{backlogBytes: getBacklogBytes(info), acknowledgedBytes: info.Bytes_acked}
 		}
-		return 0, false
+		return diskStatus{isClosed: true}
 	})
 	return nil
 }
