@@ -12,7 +12,7 @@ const (
 	// idleTimePerPreparation must pass on the mean CPU between the starts of two attempts.
 	idleTimePerPreparation = 30 * time.Millisecond
 	// maxPreparationInterval keeps a host without idle time from delaying its attempts indefinitely.
-	maxPreparationInterval = 500 * time.Millisecond
+	maxPreparationInterval = 250 * time.Millisecond
 )
 
 // preparationGate starts a host's attempts at a rate that is proportional to the idle share of its CPUs.
