@@ -66,7 +66,12 @@ func TestPausedCopyWithADamagedRecordNeverRuns(t *testing.T) {
 		host, err := c.Operator.GetHost(c.Context, &apiv1.GetHostRequest{Name: "host-1"})
 		return err == nil && host.IsConnected
 	})
-	migration := c.WaitForMigration(c.StartMigration("host-1", time.Minute), apiv1.MigrationState_MIGRATION_STATE_REFUSED)
+	var migration *apiv1.Migration
+	// The guest leaves the list of processes before its exit has finished.
+	c.WaitUntil("the agent has destroyed the copy", func() bool {
+		migration = c.WaitForMigration(c.StartMigration("host-1", time.Minute), apiv1.MigrationState_MIGRATION_STATE_REFUSED)
+		return !strings.Contains(migration.Reason, "its copy there is held")
+	})
 	require.Contains(t, migration.Reason, "record on host-1 was damaged")
 	c.RequireProgress()
 	c.FinishAndCheck()

@@ -71,3 +71,13 @@ func TestProgramsLinkNoForbiddenPackage(t *testing.T) {
 		}
 	}
 }
+
+// Each launch initializes the packages that sort before one of these imports.
+func TestSandboxSetupImportsNoLatePackage(t *testing.T) {
+	const setup = "drainless/internal/vmm/process/sandbox/setup"
+	for _, dependency := range listPackages(t, "Deps", setup)[setup] {
+		for _, root := range []string{"net", "path/filepath", "regexp", "github.com", "google.golang.org"} {
+			assert.False(t, isInTree(dependency, root), "%s imports %s", setup, dependency)
+		}
+	}
+}
