@@ -30,10 +30,10 @@ func RaiseWeight(niceValue int) error {
 	return nil
 }
 
-// ResetThreadWeight gives up the calling thread's negative nice value, which needs no permission.
-func ResetThreadWeight() {
+// ResetWeight gives up an inherited negative nice value, which needs no permission.
+func ResetWeight() {
 	if getNiceValue(0) < 0 {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 0)
+		_ = setNiceValue(0)
 	}
 }
 

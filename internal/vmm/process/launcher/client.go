@@ -34,8 +34,6 @@ type Command struct {
 	// HasNamespaces starts it as process 1 of new user and pid namespaces, in which it
 	// is not root but has CAP_SYS_ADMIN.
 	HasNamespaces bool
-	// KeepsWeight leaves it the caller's nice value and session, which it must give up itself.
-	KeepsWeight bool
 }
 
 // startError is the helper's reply for a process that has not started.
@@ -72,7 +70,7 @@ var helper struct {
 	process *os.Process
 }
 
-// Start runs command in its own session unless it has KeepsWeight, and returns once it has called exec.
+// Start runs command in its own session, and returns once it has called exec.
 // files[n] becomes its descriptor n unless it is nil, as in os.ProcAttr. The process
 // is not a child of the caller.
 func Start(ctx context.Context, command Command, files []*os.File) error {

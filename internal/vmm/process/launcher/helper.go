@@ -10,7 +10,6 @@ import (
 	"math"
 	"os"
 	"os/signal"
-	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -32,6 +31,7 @@ const (
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == helperName {
 		_ = realtime.SetProcessRaised(false) // The parent may have been raised, and lowering needs no permission.
+		realtime.ResetWeight()
 		// What the agent has inherited must not reach a VMM.
 		if err := errors.Join(unix.CloseRange(uint(unix.Stderr+1), math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC), raiseOOMScore(), raiseDescriptorLimit()); err != nil {
 			fmt.Fprintf(os.Stderr, "%s: %v\n", helperName, err)
@@ -113,7 +113,7 @@ func startChild(message, rights []byte) error {
 		files = append(files, slices.Repeat([]uintptr{closedDescriptor}, number-len(files))...)
 		files = append(files, uintptr(attached[index]))
 	}
-	attributes := &syscall.SysProcAttr{Setsid: !r.KeepsWeight}
+	attributes := &syscall.SysProcAttr{Setsid: true}
 	if r.HasNamespaces {
 		const nobodyID = 65534 // Any but 0, for which exec would restore the capabilities.
 		attributes.Cloneflags = unix.CLONE_NEWUSER | unix.CLONE_NEWPID
@@ -121,23 +121,11 @@ func startChild(message, rights []byte) error {
 		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: nobodyID, HostID: os.Getegid(), Size: 1}}
 		attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN}
 	}
-	forkChild := func() error {
-		_, err := syscall.ForkExec(cmp.Or(r.Executable, r.Arguments[0]), r.Arguments, &syscall.ProcAttr{
-			Dir:   r.Directory,
-			Env:   r.Environment,
-			Files: files,
-			Sys:   attributes,
-		})
-		return err
-	}
-	if r.KeepsWeight {
-		return forkChild()
-	}
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread() // The thread ends with this goroutine, since it may lack the permission to regain its weight.
-		realtime.ResetThreadWeight()
-		result <- forkChild()
-	}()
-	return <-result
+	_, err := syscall.ForkExec(cmp.Or(r.Executable, r.Arguments[0]), r.Arguments, &syscall.ProcAttr{
+		Dir:   r.Directory,
+		Env:   r.Environment,
+		Files: files,
+		Sys:   attributes,
+	})
+	return err
 }

@@ -53,8 +53,6 @@ func Start(ctx context.Context, command Command, openers []process.Opener) error
 		Arguments:     append([]string{setup.ProcessName}, command.Arguments[1:]...),
 		Environment:   []string{"GOMAXPROCS=1", setup.RequestVariable + "=" + string(encoded)},
 		HasNamespaces: !command.IsDisabled,
-		// Each mount takes one lock of the whole kernel. At a guest's weight, its holder waits for a CPU and delays every other launch.
-		KeepsWeight: true,
 	}, append(slices.Clip(openers), func() (*os.File, error) { return writer, nil }))
 	if launcher.IsNamespaceError(err) {
 		return fmt.Errorf("%w (%s)", err, setup.NamespaceAdvice)

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"drainless/internal/platform/realtime"
 	"drainless/internal/vmm/process/pidfile"
 )
 
@@ -53,11 +52,6 @@ func (r *Request) executeVMM() error {
 	}
 	if err != nil {
 		return err
-	}
-	// Only this thread remains after exec. The session has a weight of its own.
-	realtime.ResetThreadWeight()
-	if _, err := unix.Setsid(); err != nil {
-		return os.NewSyscallError("setsid", err)
 	}
 	return unix.Exec(makeAbsolute(workingDirectory, r.Arguments[0]), r.Arguments, r.Environment)
 }
