@@ -55,6 +55,9 @@ type Stream interface {
 	WaitForChunkAck() (report []byte, err error)
 	// SupportsChannels is false for a destination of release e5a5bb6, which also lacks package pages.
 	SupportsChannels() bool
+	// GetMarkerTimeout returns how long one connection of the destination may wait for the chunks of
+	// the others in a pause. It is zero for a destination of release 0.4.0, which cannot wait.
+	GetMarkerTimeout() time.Duration
 	// OpenChannels returns as many channels as suit the guest's size, possibly none. It is called at most once.
 	OpenChannels() ([]Channel, error)
 	// SendBulk runs send as one of the few bulk copies that a host allows at once.

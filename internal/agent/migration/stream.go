@@ -19,7 +19,7 @@ import (
 const (
 	protocolName = "drainless-handoff"
 	// ProtocolVersion is the version of the stream between two hosts.
-	ProtocolVersion = 3
+	ProtocolVersion = 4
 )
 
 var handoffProtocol = frame.Protocol{Name: protocolName, MinVersion: 2, MaxVersion: ProtocolVersion}

@@ -42,6 +42,8 @@ type Link interface {
 	SendBulk(send func() error) error
 	SupportsChannels() bool
 	OpenChannels() ([]vmm.Channel, error)
+	// SupportsMarkers reports whether the destination knows the markers of package pages.
+	SupportsMarkers() bool
 	// AnnouncePause gives both hosts priority, once something is flushed, for a pause that begins after lead.
 	AnnouncePause(lead time.Duration) error
 	// BeginPause lifts the bandwidth limit, and tells the destination, whose acknowledgements then wait for no store node.

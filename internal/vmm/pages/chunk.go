@@ -19,6 +19,8 @@ const (
 	kindZero
 	// kindAllocate has such pairs for whole huge pages that are about to get data.
 	kindAllocate
+	// kindMarker has a chunk count and a timeout in milliseconds. Its connection waits until all connections have loaded that many chunks.
+	kindMarker
 )
 
 const (

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"drainless/internal/platform/buffer"
 	"drainless/internal/platform/hugepage"
@@ -12,12 +13,13 @@ import (
 )
 
 // Loader applies the chunks of a Sender to memory that is initially zero. It is safe for
-// concurrent use: a Sender has each page in flight on at most one connection.
+// concurrent use: a Sender has each page in flight on at most one connection, or orders them with a marker.
 type Loader struct {
 	memory []byte
 	loaded *guestmem.DirtyLog
 	// hasData is by huge page. The others are zero, and possibly not allocated.
 	hasData []atomic.Bool
+	order   loadOrder
 }
 
 // NewLoader returns a Loader for the result of hugepage.Map, which must stay mapped during each call.
@@ -30,7 +32,11 @@ func (l *Loader) Load(chunk []byte) error { return l.ReadChunk(bytes.NewReader(c
 
 // ReadChunk is Load for a chunk of sizeBytes in source, and reads its pages straight into memory.
 // After an error of source, some of them have changed.
-func (l *Loader) ReadChunk(source io.Reader, sizeBytes int) error {
+func (l *Loader) ReadChunk(source io.Reader, sizeBytes int) (err error) {
+	if err := l.order.beginChunk(); err != nil {
+		return err
+	}
+	defer func() { l.order.endChunk(err == nil) }()
 	if sizeBytes < headerBytes {
 		return fmt.Errorf("page chunk has %d bytes, expected at least %d", sizeBytes, headerBytes)
 	}
@@ -41,13 +47,17 @@ func (l *Loader) ReadChunk(source io.Reader, sizeBytes int) error {
 	kind, numberCount := header[0], int(byteOrder.Uint16(header[1:]))
 	dataBytes := sizeBytes - headerBytes - numberCount*numberBytes
 	hasRuns := (kind == kindZero || kind == kindAllocate) && dataBytes == 0 && numberCount%2 == 0
-	if !hasRuns && (kind != kindData || dataBytes != numberCount*pageBytes) {
+	isMarker := kind == kindMarker && dataBytes == 0 && numberCount == 2
+	if !hasRuns && !isMarker && (kind != kindData || dataBytes != numberCount*pageBytes) {
 		return fmt.Errorf("page chunk of kind %d has %d bytes for %d numbers", kind, sizeBytes, numberCount)
 	}
 	numbers := buffer.Get(numberCount * numberBytes)
 	defer numbers.Release()
 	if _, err := io.ReadFull(source, numbers.Bytes); err != nil {
 		return err
+	}
+	if isMarker {
+		return l.order.waitForChunks(byteOrder.Uint32(numbers.Bytes), time.Duration(byteOrder.Uint32(numbers.Bytes[numberBytes:]))*time.Millisecond)
 	}
 	if hasRuns {
 		return l.loadRuns(kind, numbers.Bytes)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -68,6 +69,8 @@ type testCopy struct {
 	loader                *Loader
 	sentBytes             atomic.Int64
 	onChunk               func()
+	markerTimeout         time.Duration
+	channels              []*lazyConnection
 }
 
 func newTestCopy(t *testing.T) *testCopy {
@@ -82,8 +85,13 @@ func newTestCopy(t *testing.T) *testCopy {
 func (c *testCopy) WaitForChunkAck() ([]byte, error) { return nil, c.lazyConnection.WaitForChunkAck() }
 
 func (c *testCopy) OpenChannels() ([]vmm.Channel, error) {
-	return []vmm.Channel{&lazyConnection{copy: c}, &lazyConnection{copy: c}, &lazyConnection{copy: c, isFast: true}}, nil
+	c.channels = []*lazyConnection{{copy: c}, {copy: c}, {copy: c, isFast: true}}
+	return []vmm.Channel{c.channels[0], c.channels[1], c.channels[2]}, nil
 }
+
+func (c *testCopy) Flush() error { return nil }
+
+func (c *testCopy) GetMarkerTimeout() time.Duration { return c.markerTimeout }
 
 func (c *testCopy) writePages(firstPage, pageCount uint64, value byte) {
 	copy(c.source[firstPage*pageBytes:], bytes.Repeat([]byte{value}, int(pageCount*pageBytes)))
@@ -143,6 +151,7 @@ func TestLoaderRefusesInvalidChunks(t *testing.T) {
 		"expected at least":     {kindData},
 		"kind 9":                appendHeader(nil, 9, nil),
 		"7 bytes for 1 numbers": appendHeader(nil, kindData, []uint64{0}),
+		"kind 4 has":            appendHeader(nil, kindMarker, []uint64{0}),
 		"kind 2 has":            appendHeader(nil, kindZero, []uint64{0}),
 		"has page 1024":         append(appendHeader(nil, kindData, []uint64{0, 1024}), bytes.Repeat([]byte{1}, 2*pageBytes)...),
 		"has page 8589934589":   appendHeader(nil, kindZero, []uint64{0, 1, 1<<32 - 1, 1<<32 - 1}),

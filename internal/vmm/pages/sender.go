@@ -3,7 +3,10 @@ package pages
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +26,8 @@ const (
 // Link is the part of vmm.Stream that a Sender uses.
 type Link interface {
 	SendChunk(parts ...[]byte) error
+	Flush() error
+	GetMarkerTimeout() time.Duration
 	WaitForChunkAck() (report []byte, err error)
 	OpenChannels() ([]vmm.Channel, error)
 }
@@ -53,6 +58,8 @@ type Sender struct {
 	hasOpenedChannels bool
 	// isStreamUnacknowledged is true if a channel could overtake pages on the stream.
 	isStreamUnacknowledged bool
+	// chunkCount is the sum over all connections.
+	chunkCount atomic.Uint32
 }
 
 // NewSender returns a Sender of memory, which must stay mapped during each Send.
@@ -68,10 +75,7 @@ func (s *Sender) SetOnPage(onPage func(index uint64, sent []byte)) { s.config.On
 // Send sends the pages of dirtyLog, and clears each bit before it reads its page. Those pages are loaded
 // before any chunk that is sent later. After an error, the pages that it has not sent are dirty again.
 func (s *Sender) Send(ctx context.Context, dirtyLog *guestmem.DirtyLog) error {
-	var dirtyPageCount uint64
-	if !s.hasOpenedChannels || len(s.channels) > 0 {
-		dirtyPageCount = dirtyLog.CountPages()
-	}
+	dirtyPageCount := s.countDirtyPages(dirtyLog)
 	channelCount, err := s.prepareChannels(dirtyPageCount * pageBytes)
 	if err != nil {
 		return err
@@ -95,6 +99,51 @@ func (s *Sender) Send(ctx context.Context, dirtyLog *guestmem.DirtyLog) error {
 	return group.Wait()
 }
 
+// SendLast is the Send of a pause, which no other may follow. It waits for no acknowledgement:
+// markers make the destination load the channels after the stream's earlier chunks, and before its later ones.
+func (s *Sender) SendLast(ctx context.Context, dirtyLog *guestmem.DirtyLog) error {
+	dirtyPageCount, timeout := s.countDirtyPages(dirtyLog), s.link.GetMarkerTimeout()
+	channelCount := s.getChannelCount(dirtyPageCount * pageBytes)
+	if channelCount == 0 || timeout == 0 {
+		return s.streamWriter.sendWindows(ctx, dirtyLog, newWindowQueue(dirtyPageCount, 0))
+	}
+	if err := s.link.Flush(); err != nil {
+		return err
+	}
+	windows, earlierCount := newWindowQueue(dirtyPageCount, channelCount), s.chunkCount.Load()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, w := range s.channelWriters[:channelCount] {
+		group.Go(func() error {
+			if s.isStreamUnacknowledged {
+				if err := w.sendMarker(earlierCount, timeout); err != nil {
+					return err
+				}
+			}
+			return w.sendWindows(ctx, dirtyLog, windows)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return s.streamWriter.sendMarker(s.chunkCount.Load(), timeout)
+}
+
+// countDirtyPages returns zero if there is no channel to choose.
+func (s *Sender) countDirtyPages(dirtyLog *guestmem.DirtyLog) uint64 {
+	if s.hasOpenedChannels && len(s.channels) == 0 {
+		return 0
+	}
+	return dirtyLog.CountPages()
+}
+
+// getChannelCount returns the number of open channels that dirtyBytes are worth.
+func (s *Sender) getChannelCount(dirtyBytes uint64) int {
+	if dirtyBytes < minParallelBytes {
+		return 0
+	}
+	return min(len(s.channels), int(dirtyBytes/minBytesPerChannel))
+}
+
 // prepareChannels returns the number of channels that dirtyBytes are worth.
 func (s *Sender) prepareChannels(dirtyBytes uint64) (channelCount int, err error) {
 	if dirtyBytes < minParallelBytes {
@@ -115,7 +164,7 @@ func (s *Sender) prepareChannels(dirtyBytes uint64) (channelCount int, err error
 		}
 		s.isStreamUnacknowledged = false
 	}
-	return min(len(s.channels), int(dirtyBytes/minBytesPerChannel)), nil
+	return s.getChannelCount(dirtyBytes), nil
 }
 
 // writer sends the chunks of one connection.
@@ -130,6 +179,16 @@ type writer struct {
 	collectedPages, hugeRuns   []uint64
 	header, observedPageCopies []byte
 	parts                      [][]byte
+}
+
+func (w *writer) sendChunk(parts ...[]byte) error {
+	w.chunkCount.Add(1)
+	return w.sink(parts...)
+}
+
+func (w *writer) sendMarker(chunkCount uint32, timeout time.Duration) error {
+	w.header = appendHeader(append(w.header[:0], w.config.Prefix...), kindMarker, []uint64{uint64(chunkCount), min(uint64(timeout.Milliseconds()), math.MaxUint32)})
+	return w.sendChunk(w.header)
 }
 
 // sendWindows claims windows one by one, so that a slow connection sends less.
@@ -211,7 +270,7 @@ func (w *writer) sendPending(ctx context.Context, minCount int) (err error) {
 func (w *writer) sendRuns(kind byte, runs []uint64) error {
 	for numbers := range slices.Chunk(runs, maxNumberCount) {
 		w.header = appendHeader(append(w.header[:0], w.config.Prefix...), kind, numbers)
-		if err := w.sink(w.header); err != nil {
+		if err := w.sendChunk(w.header); err != nil {
 			return err
 		}
 	}
@@ -231,7 +290,7 @@ func (w *writer) sendData(indexes []uint64) error {
 			w.observedPageCopies = append(w.observedPageCopies, getPage(w.memory, index)...)
 			w.config.OnPage(index, w.observedPageCopies[position*pageBytes:])
 		}
-		return w.sink(w.header, w.observedPageCopies)
+		return w.sendChunk(w.header, w.observedPageCopies)
 	}
 	for w.parts = append(w.parts[:0], w.header); len(indexes) > 0; {
 		runLength := 1
@@ -240,7 +299,7 @@ func (w *writer) sendData(indexes []uint64) error {
 		}
 		w.parts, indexes = append(w.parts, w.memory[indexes[0]*pageBytes:][:runLength*pageBytes]), indexes[runLength:]
 	}
-	return w.sink(w.parts...)
+	return w.sendChunk(w.parts...)
 }
 
 func (w *writer) restorePages(dirtyLog *guestmem.DirtyLog) {

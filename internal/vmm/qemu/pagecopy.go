@@ -342,7 +342,7 @@ func (o *outgoing) sendAnnouncedPages(ctx context.Context, c *pageCopy) (sentCou
 	if err := o.relayAvailable(ctx); err != nil {
 		return 0, err
 	}
-	if err := c.sendDirtyPages(ctx); err != nil || o.repairer.isDone() {
+	if err := c.sendDirtyPages(ctx, c.sender.Send); err != nil || o.repairer.isDone() {
 		return sentCount, err
 	}
 	return sentCount, o.sendDevicePages(c)
@@ -350,9 +350,9 @@ func (o *outgoing) sendAnnouncedPages(ctx context.Context, c *pageCopy) (sentCou
 
 // sendDirtyPages leaves the pages that QEMU names meanwhile to the next call. The sender fits its channels
 // and windows to the pages at its start, and would follow QEMU through a whole round with those of a few MiB.
-func (c *pageCopy) sendDirtyPages(ctx context.Context) error {
+func (c *pageCopy) sendDirtyPages(ctx context.Context, send func(context.Context, *guestmem.DirtyLog) error) error {
 	c.reader.dirtyLog.MoveTo(c.batch)
-	return c.mapping.useBytes(func() error { return c.sender.Send(ctx, c.batch) })
+	return c.mapping.useBytes(func() error { return send(ctx, c.batch) })
 }
 
 // sendLastPages precedes the end of QEMU's last RAM section. QEMU has written all its packets by then.
@@ -364,7 +364,7 @@ func (o *outgoing) sendLastPages(ctx context.Context) error {
 	if err := o.sendDevicePages(c); err != nil {
 		return err
 	}
-	return c.sendDirtyPages(ctx)
+	return c.sendDirtyPages(ctx, c.sender.SendLast)
 }
 
 // sendDevicePages inserts them into the stream, since only QEMU maps those blocks. It needs relayMutex.

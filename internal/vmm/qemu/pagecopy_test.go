@@ -59,8 +59,8 @@ func TestPagesThatAreNamedDuringABatchAreSentInTheNext(t *testing.T) {
 		sender: pages.NewSender(stream, memory, pages.SenderConfig{OnPage: func(index uint64, _ []byte) { sentIndexes = append(sentIndexes, index) }}),
 	}
 	reader.dirtyLog.Mark(0, firstBatchCount*pageBytes)
-	require.NoError(t, c.sendDirtyPages(t.Context()))
+	require.NoError(t, c.sendDirtyPages(t.Context(), c.sender.Send))
 	require.Len(t, sentIndexes, firstBatchCount)
-	require.NoError(t, c.sendDirtyPages(t.Context()))
+	require.NoError(t, c.sendDirtyPages(t.Context(), c.sender.Send))
 	require.Equal(t, []uint64{lastIndex}, sentIndexes[firstBatchCount:])
 }

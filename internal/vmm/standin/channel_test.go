@@ -1,15 +1,14 @@
 package standin
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/vmm"
 )
 
@@ -23,6 +22,8 @@ type countingLink struct {
 func (l *countingLink) OpenChannels() ([]vmm.Channel, error) {
 	return []vmm.Channel{countingChannel{l}}, nil
 }
+
+func (l *countingLink) GetMarkerTimeout() time.Duration { return time.Minute }
 
 func (l *countingLink) SendChunk(parts ...[]byte) error {
 	l.loadMutex.Lock()
@@ -60,10 +61,5 @@ func TestLastPagesWaitForNoAcknowledgement(t *testing.T) {
 	link.loadState()
 	link.requireEqualMemory()
 	require.NoError(t, link.outgoing.Close())
-
-	var violation error
-	if waitCount := link.waitCount.Load(); waitCount > 0 {
-		violation = fmt.Errorf("the last %d bytes add %d waits for an acknowledgement to the pause, expected 0", lastBytes, waitCount)
-	}
-	knownissue.ExpectFailure(t, "channels-add-round-trip-to-pause", violation)
+	require.Zero(t, link.waitCount.Load(), "each wait adds a round trip to the pause")
 }

@@ -92,9 +92,7 @@ type chunkLoader struct {
 	pages        *pages.Loader
 	nextSequence atomic.Uint32
 
-	mutex sync.Mutex
-	// The last chunk is refused while readingCount chunks of pages are open, so that none follows it.
-	readingCount  int
+	mutex         sync.Mutex
 	hasFinalChunk bool
 	// allocatedBytes have huge pages for a source of release e5a5bb6, which sends its first round in order.
 	allocatedBytes int
@@ -108,7 +106,7 @@ func newChunkLoader(memory []byte) *chunkLoader {
 	return &chunkLoader{memory: memory, pages: pages.NewLoader(memory), clockShift: math.MaxInt64}
 }
 
-// load applies chunk. It modifies nothing if it returns an error.
+// load applies chunk. An invalid one modifies nothing.
 func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 	if len(chunk) > 0 && chunk[0] == pagesChunkVersion {
 		return l.readPages(bytes.NewReader(chunk[1:]), len(chunk)-1)
@@ -123,13 +121,16 @@ func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 		return fmt.Errorf("memory chunk is for a guest of %d bytes, expected %d", header.memoryBytes, len(l.memory))
 	case l.hasFinalChunk:
 		return fmt.Errorf("memory chunk %d follows the last chunk", header.sequence)
-	case header.isFinal && l.readingCount > 0:
-		return fmt.Errorf("the last memory chunk has overtaken %d chunks of pages", l.readingCount)
 	case header.sequence != l.nextSequence.Load():
 		return fmt.Errorf("memory chunk has sequence number %d, expected %d", header.sequence, l.nextSequence.Load())
 	}
 	if err := cmp.Or(l.allocateAhead(indexes), l.pages.LoadPages(indexes, data)); err != nil {
 		return err
+	}
+	if header.isFinal {
+		if err := l.pages.Seal(); err != nil {
+			return err
+		}
 	}
 	l.nextSequence.Add(1)
 	l.hasFinalChunk = header.isFinal
@@ -139,18 +140,7 @@ func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 
 // readPages loads a chunk of package pages. It does not hold the mutex while source blocks.
 func (l *chunkLoader) readPages(source io.Reader, sizeBytes int) error {
-	defer l.addReadingCount(-1)
-	if hasFinalChunk := l.addReadingCount(1); hasFinalChunk {
-		return errors.New("a chunk of pages follows the last chunk")
-	}
 	return l.pages.ReadChunk(source, sizeBytes)
-}
-
-func (l *chunkLoader) addReadingCount(delta int) (hasFinalChunk bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.readingCount += delta
-	return l.hasFinalChunk
 }
 
 func (l *chunkLoader) allocateAhead(indexes []byte) error {

@@ -402,6 +402,8 @@ func (c *testCopy) startMigration() *testMigration {
 }
 
 // These implement outgoingLink.
+func (m *testMigration) Flush() error                         { return nil }
+func (m *testMigration) GetMarkerTimeout() time.Duration      { return 0 }
 func (m *testMigration) SupportsChannels() bool               { return !m.source.hasOldDestinations }
 func (m *testMigration) OpenChannels() ([]vmm.Channel, error) { return nil, nil }
 func (m *testMigration) WaitForChunkAck() ([]byte, error)     { return nil, nil }

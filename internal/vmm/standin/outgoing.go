@@ -78,7 +78,11 @@ func (o *outgoing) sendDirtyPages(ctx context.Context, isFinal bool) error {
 		return err
 	}
 	defer o.instance.memory.release()
-	if err := cmp.Or(ctx.Err(), o.sender.Send(ctx, o.dirtyLog)); err != nil {
+	send := o.sender.Send
+	if isFinal {
+		send = o.sender.SendLast
+	}
+	if err := cmp.Or(ctx.Err(), send(ctx, o.dirtyLog)); err != nil {
 		return err
 	}
 	o.header, o.isFinished = o.appendHeader(o.header[:0], nil, isFinal), isFinal
