@@ -107,11 +107,15 @@ func (c *convergence) getWaitingRoundInterval(waitedTime time.Duration) time.Dur
 	return time.Duration(min(limit.Seconds(), 2*maxIdleBytes/c.dirtyBytesPerSecond) * float64(time.Second))
 }
 
+func (c *convergence) getBudgetBytes() uint64 {
+	return uint64(min(c.bytesPerSecond, maxPauseBytesPerSecond) * c.budget.Seconds())
+}
+
 // shouldPause reports whether to pause with dirtyBytes left. If not, it may have
 // raised c.throttle or set c.cannotConverge, and a round must precede the next call. isUrgent does not
 // wait for the dirty set to stop shrinking.
 func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
-	budgetBytes := uint64(min(c.bytesPerSecond, maxPauseBytesPerSecond) * c.budget.Seconds())
+	budgetBytes := c.getBudgetBytes()
 	c.isConverging = true
 	isOverspent := c.totalBytes >= max(maxSentFactor*float64(c.memoryBytes), minOverspentBytes) &&
 		c.leastDirtyBytes > 0 && float64(dirtyBytes) > overspentProgressRatio*float64(c.leastDirtyBytes)

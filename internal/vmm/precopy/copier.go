@@ -69,7 +69,11 @@ func (c *Copier) SendRound(ctx context.Context) error {
 // Converge sends rounds, and throttles if it must, until the rest fits the
 // budget. isUrgent does not wait for the dirty set to stop shrinking.
 func (c *Copier) Converge(ctx context.Context, isUrgent bool) error {
-	for !c.policy.shouldPause(c.memory.GetRemainingBytes(), isUrgent) {
+	return c.convergeWith(ctx, c.memory.GetRemainingBytes, isUrgent)
+}
+
+func (c *Copier) convergeWith(ctx context.Context, getDirtyBytes func() uint64, isUrgent bool) error {
+	for !c.policy.shouldPause(getDirtyBytes(), isUrgent) {
 		if c.policy.cannotConverge {
 			return fmt.Errorf("%w within a --max-throttle of %.3g%%: each round leaves about %s dirty, and the link sends %s/s; it keeps running",
 				vmm.ErrCannotConverge, 100*c.policy.throttleLimit, humanize.IBytes(c.remainingBytes), humanize.IBytes(uint64(c.policy.bytesPerSecond)))

@@ -37,7 +37,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	if err != nil {
 		return err
 	}
-	o.optionalKinds, o.waitForChunkAck = optionalKinds, stream.WaitForChunkAck
+	o.optionalKinds, o.waitForChunkAck = optionalKinds, precopyStream{stream, o.paused}.WaitForChunkAck
 	if slices.Contains(optionalKinds, chunkPCIAddresses) {
 		// The acknowledgement keeps the pause from waiting for the destination's commands.
 		if err := o.sendPCIAddresses(ctx); err != nil {
@@ -76,7 +76,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		case <-ctx.Done():
 		}
 	}()
-	err = o.copyUntilPaused(ctx, precopy.NewCopier(o, stream, options.MemoryBytes, options.MaxPause/pauseBudgetDivisor))
+	err = precopy.NewCopier(o, precopyStream{stream, o.paused}, options.MemoryBytes, options.MaxPause/pauseBudgetDivisor).CopyUntilPaused(ctx, o)
 	if i.isSuspendAbort(err) && o.isPaused() {
 		err = nil
 	}
@@ -115,24 +115,6 @@ func waitForPauseTime(ctx context.Context, stream vmm.Stream) error {
 			return err
 		}
 	}
-}
-
-func (o *outgoing) copyUntilPaused(ctx context.Context, copier *precopy.Copier) error {
-	if err := copier.SendRound(ctx); err != nil {
-		return err
-	}
-	if err := copier.Converge(ctx, false); err != nil {
-		return err
-	}
-	for !o.isPaused() {
-		if err := o.RaisePauseThreshold(ctx); err != nil {
-			return err
-		}
-		if err := copier.SendRound(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // EndMigration implements vmm.Instance. It undoes a pause that only QEMU asked for.

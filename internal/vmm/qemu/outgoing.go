@@ -47,7 +47,7 @@ type outgoing struct {
 	pageCopy atomic.Pointer[pageCopy]
 	paused   <-chan struct{}
 	sink     vmm.ChunkSink
-	// waitForChunkAck is that of the vmm.Stream behind sink.
+	// waitForChunkAck is that of the precopyStream behind sink.
 	waitForChunkAck func() ([]byte, error)
 	// relayMutex guards reads of stream, buffer, the input of repairer and the counts of zero pages.
 	relayMutex              sync.Mutex
@@ -166,6 +166,9 @@ func (o *outgoing) startMigration(ctx context.Context) error {
 
 func (o *outgoing) Paused() <-chan struct{} { return o.paused }
 
+// IsPaused implements precopy.SelfPause.
+func (o *outgoing) IsPaused() bool { return o.isPaused() }
+
 func (o *outgoing) isPaused() bool {
 	select {
 	case <-o.paused:
@@ -175,15 +178,17 @@ func (o *outgoing) isPaused() bool {
 	}
 }
 
-// RaisePauseThreshold doubles downtime-limit as often as QEMU reads it. After a
-// `stop`, QEMU would instead sync its dirty bitmap up to three times in the pause.
-func (o *outgoing) RaisePauseThreshold(ctx context.Context) error {
+// RaisePauseThreshold implements precopy.SelfPause. It doubles downtime-limit as often as QEMU reads it. maxBytes applies only
+// with multifd, since the limit otherwise is a time at a rate that QEMU measures. After a `stop`,
+// QEMU would instead sync its dirty bitmap up to three times in the pause.
+func (o *outgoing) RaisePauseThreshold(ctx context.Context, maxBytes uint64) error {
 	if time.Now().Before(o.nextRaiseTime) {
 		return nil
 	}
 	limit := 2 * o.downtimeLimit
 	if o.pageCopy.Load() != nil { // QEMU's rate is then fixed, and far below the link's.
 		limit = max(limit, time.Duration(o.GetRemainingBytes()/thresholdBytesPerMillisecond)*time.Millisecond)
+		limit = time.Duration(min(uint64(limit.Milliseconds()), maxBytes/thresholdBytesPerMillisecond+1)) * time.Millisecond
 	}
 	o.downtimeLimit, o.nextRaiseTime = min(limit, maxDowntimeLimit), time.Now().Add(thresholdInterval)
 	return o.instance.qmp.execute(ctx, "migrate-set-parameters", object{"downtime-limit": o.downtimeLimit.Milliseconds()}, nil)

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"math"
 	"os"
 	"testing"
 	"time"
@@ -44,4 +45,16 @@ func TestAbortedPrecopyRelaysNoMoreBytes(t *testing.T) {
 	_, err = o.relayUntil(t.Context(), func(uint64) bool { return relayedChunkCount > 0 })
 	require.Zero(t, relayedChunkCount, "relayUntil returned %v", err)
 	require.NoError(t, <-ended)
+}
+
+func TestPauseThresholdWithMultifdStaysWithinItsLimit(t *testing.T) {
+	i, _ := newScriptedInstance(t)
+	o := i.outgoing
+	o.pageCopy.Store(&pageCopy{reader: newMultifdReader(testMemoryBytes)})
+	o.remainingBytes.Store(7 << 20)
+	for _, step := range []struct{ maxBytes, expectedBytes uint64 }{{2<<20 - 1, 2 << 20}, {2<<20 - 1, 2 << 20}, {math.MaxUint64, 7 << 20}, {math.MaxUint64, 14 << 20}} {
+		o.nextRaiseTime = time.Time{}
+		require.NoError(t, o.RaisePauseThreshold(t.Context(), step.maxBytes))
+		require.EqualValues(t, step.expectedBytes, o.downtimeLimit.Milliseconds()*thresholdBytesPerMillisecond)
+	}
 }

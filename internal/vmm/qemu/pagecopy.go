@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -58,18 +57,6 @@ type pageCopy struct {
 	ackTime  time.Time
 }
 
-// serializedStream lets the goroutine that relays the pause and that of the last round both wait for acknowledgements.
-type serializedStream struct {
-	vmm.Stream
-	ackMutex sync.Mutex
-}
-
-func (s *serializedStream) WaitForChunkAck() ([]byte, error) {
-	s.ackMutex.Lock()
-	defer s.ackMutex.Unlock()
-	return s.Stream.WaitForChunkAck()
-}
-
 // getMultifdChannelCount allows many, because a channel names under 1 GiB/s, and its threads mostly wait for each other.
 func getMultifdChannelCount(memoryBytes uint64) int {
 	return max(1, min(maxMultifdChannelCount, int(memoryBytes/memoryPerMultifdChannel), runtime.NumCPU()/2))
@@ -98,7 +85,7 @@ func (o *outgoing) preparePageCopy(stream vmm.Stream) error {
 		return err
 	}
 	c := &pageCopy{
-		stream: stream, reader: newMultifdReader(i.memoryBytes), mapping: mapping,
+		stream: precopyStream{stream, o.paused}, reader: newMultifdReader(i.memoryBytes), mapping: mapping,
 		channelCount: getMultifdChannelCount(i.memoryBytes), batch: guestmem.NewDirtyLog(i.memoryBytes),
 		sender: pages.NewSender(stream, mapping.bytes, pages.SenderConfig{Prefix: []byte{chunkFormatVersion, chunkPages}, AllocatesZeroPages: true}),
 	}

@@ -1,0 +1,38 @@
+package qemu
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/vmm"
+)
+
+const testRoundTrip = 30 * time.Millisecond
+
+// distantStream implements only WaitForChunkAck.
+type distantStream struct{ vmm.Stream }
+
+func (distantStream) WaitForChunkAck() ([]byte, error) {
+	time.Sleep(testRoundTrip)
+	return nil, io.EOF
+}
+
+func TestPauseEndsTheWaitForARoundsAcknowledgement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		paused := make(chan struct{})
+		stream := precopyStream{distantStream{}, paused}
+		_, err := stream.WaitForChunkAck()
+		require.ErrorIs(t, err, io.EOF)
+
+		startTime := time.Now()
+		time.AfterFunc(time.Millisecond, func() { close(paused) })
+		_, err = stream.WaitForChunkAck()
+		require.NoError(t, err)
+		require.Equal(t, time.Millisecond, time.Since(startTime))
+		time.Sleep(testRoundTrip)
+	})
+}
