@@ -66,7 +66,7 @@ func parseChunk(chunk []byte) (kind byte, payload []byte, err error) {
 	isInput := kind == chunkConsoleInput && len(payload) <= apiv1.MaxConsoleInputBytes
 	isInputLog := kind == chunkInputRequests && len(payload)%inputRequestBytes == 0
 	isFlag := (kind == chunkEnd || kind == chunkPanicked || kind == chunkSuspendRequest) && len(payload) == 0
-	if kind == chunkStream || kind == chunkPages || kind == chunkPCIAddresses || kind == chunkNICRings || isConsole || isInput || isInputLog || isFlag {
+	if kind == chunkStream || kind == chunkPages || kind == chunkPCIAddresses || kind == chunkPCIBridge || kind == chunkNICRings || isConsole || isInput || isInputLog || isFlag {
 		return kind, payload, nil
 	}
 	return 0, nil, fmt.Errorf("the chunk of kind %d with %d bytes is invalid", kind, len(payload))
@@ -83,6 +83,8 @@ func (in *incoming) loadChunk(chunk []byte) error {
 		return in.pageLoad.readPages(bytes.NewReader(payload), len(payload))
 	case kind == chunkPCIAddresses:
 		return in.instance.loadPCIAddresses(payload)
+	case kind == chunkPCIBridge:
+		return in.instance.loadPCIBridge(payload)
 	case kind == chunkEnd:
 		in.hasEnded.Store(true)
 		return in.pageLoad.finishLoad()

@@ -148,5 +148,5 @@ func (i *instance) GetSelfPauseTime(ctx context.Context) (time.Time, error) {
 
 // GetLoadReport implements vmm.Instance. It lists the optional chunk kinds that this agent loads.
 func (i *instance) GetLoadReport() []byte {
-	return []byte{chunkConsoleInput, chunkNICRings, chunkInputRequests, chunkSuspendRequest, chunkPages, chunkPCIAddresses}
+	return []byte{chunkConsoleInput, chunkNICRings, chunkInputRequests, chunkSuspendRequest, chunkPages, chunkPCIAddresses, chunkPCIBridge}
 }

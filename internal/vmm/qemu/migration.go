@@ -40,6 +40,8 @@ const (
 	chunkPages
 	// chunkPCIAddresses has encoded barValues, and precedes the first chunkStream. It is optional.
 	chunkPCIAddresses
+	// chunkPCIBridge has bridgeRegisters and the barValues of the attached disks, and precedes the first chunkStream. It is optional.
+	chunkPCIBridge
 )
 
 // streamBufferBytes is the capacity of the pipe to or from QEMU. It bounds how far

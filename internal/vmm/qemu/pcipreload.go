@@ -14,6 +14,7 @@ import (
 // The load still overwrites every register. See journal/decisions/qemu-device-pause.md.
 const (
 	pciEnableBit       = 1 << 31
+	pciBusShift        = 16
 	pciSlotShift       = 11
 	pciSlotCount       = 32
 	pciCommandRegister = 0x04
@@ -38,6 +39,7 @@ type pciDevice struct {
 	Slot    uint8
 	ID      string `json:"qdev_id"`
 	Regions []pciRegion
+	Bridge  pciBridge `json:"pci_bridge"`
 }
 
 type pciRegion struct {
@@ -47,14 +49,16 @@ type pciRegion struct {
 	Is64Bit bool `json:"mem_type_64"`
 }
 
-// listBARValues returns the registers of the disks and NICs that the guest has mapped completely.
+// listBARValues returns the registers of the regions of disks and NICs that the guest has mapped.
+// A disk may lack one: Linux finds I/O ports in the bridge's window for only eight.
 func listBARValues(devices []pciDevice) (values []barValue) {
 	for _, device := range devices {
 		isVirtio := strings.HasPrefix(device.ID, diskIDPrefix) || strings.HasPrefix(device.ID, nicIDPrefix)
-		if !isVirtio || slices.ContainsFunc(device.Regions, func(r pciRegion) bool { return r.Address < minDevicePort || r.Index >= pciBARCount }) {
+		regions := slices.DeleteFunc(slices.Clone(device.Regions), func(r pciRegion) bool { return r.Address < 0 })
+		if !isVirtio || slices.ContainsFunc(regions, func(r pciRegion) bool { return r.Address < minDevicePort || r.Index >= pciBARCount }) {
 			continue
 		}
-		for _, region := range device.Regions {
+		for _, region := range regions {
 			values = append(values, barValue{device.Slot, region.Index, uint32(region.Address)})
 			if region.Is64Bit {
 				values = append(values, barValue{device.Slot, region.Index + 1, uint32(region.Address >> 32)})
@@ -74,7 +78,13 @@ func (o *outgoing) sendPCIAddresses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return o.sendChunk(chunkPCIAddresses, payload)
+	if err := o.sendChunk(chunkPCIAddresses, payload); err != nil || !slices.Contains(o.optionalKinds, chunkPCIBridge) {
+		return err
+	}
+	if payload, err = encodeBridge(buses[0].Devices); err != nil || payload == nil {
+		return err
+	}
+	return o.sendChunk(chunkPCIBridge, payload)
 }
 
 func decodeBARValues(payload []byte) ([]barValue, error) {
@@ -87,25 +97,49 @@ func decodeBARValues(payload []byte) ([]barValue, error) {
 	return values, nil
 }
 
+// configWrite sets a register of a device's configuration space.
+type configWrite struct {
+	bus, slot, register uint8
+	size                rune
+	value               uint32
+}
+
+// listBARWrites enables each device after its last register.
+func listBARWrites(bus uint8, values []barValue) (writes []configWrite) {
+	for index, bar := range values {
+		writes = append(writes, configWrite{bus, bar.Slot, pciFirstBAR + 4*bar.Index, portDoubleWord, bar.Value})
+		if index == len(values)-1 || values[index+1].Slot != bar.Slot {
+			writes = append(writes, configWrite{bus, bar.Slot, pciCommandRegister, portWord, pciCommandEnabled})
+		}
+	}
+	return writes
+}
+
 // loadPCIAddresses takes the payload of chunkPCIAddresses.
 func (i *instance) loadPCIAddresses(payload []byte) error {
 	values, err := decodeBARValues(payload)
 	if err != nil {
 		return err
 	}
+	return i.applyConfigWrites(listBARWrites(0, values))
+}
+
+// loadPCIBridge takes the payload of chunkPCIBridge.
+func (i *instance) loadPCIBridge(payload []byte) error {
+	writes, err := decodeBridge(payload)
+	if err != nil {
+		return err
+	}
+	return i.applyConfigWrites(writes)
+}
+
+func (i *instance) applyConfigWrites(writes []configWrite) error {
 	ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
 	defer cancel()
-	writeRegister := func(slot, register uint8, size rune, value uint32) error {
-		address := pciEnableBit | uint64(slot)<<pciSlotShift | uint64(register)
-		return cmp.Or(i.writePort(ctx, portDoubleWord, pciAddressPort, address), i.writePort(ctx, size, pciDataPort, uint64(value)))
-	}
-	for index, bar := range values {
-		err := writeRegister(bar.Slot, pciFirstBAR+4*bar.Index, portDoubleWord, bar.Value)
-		if err == nil && (index == len(values)-1 || values[index+1].Slot != bar.Slot) {
-			err = writeRegister(bar.Slot, pciCommandRegister, portWord, pciCommandEnabled)
-		}
-		if err != nil {
-			return fmt.Errorf("map the device in PCI slot %d: %w", bar.Slot, err)
+	for _, write := range writes {
+		address := pciEnableBit | uint64(write.bus)<<pciBusShift | uint64(write.slot)<<pciSlotShift | uint64(write.register)
+		if err := cmp.Or(i.writePort(ctx, portDoubleWord, pciAddressPort, address), i.writePort(ctx, write.size, pciDataPort, uint64(write.value))); err != nil {
+			return fmt.Errorf("map the device in slot %d of PCI bus %d: %w", write.slot, write.bus, err)
 		}
 	}
 	return i.writePort(ctx, portDoubleWord, pciAddressPort, 0)
