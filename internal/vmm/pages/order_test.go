@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"drainless/internal/testing/virtualtime"
 )
 
 // sendLastPages leaves an old version of 100 pages unloaded on the stream, and sends 8 MiB that include them as the last pages.
@@ -25,7 +27,7 @@ func sendLastPages(t *testing.T, markerTimeout time.Duration) *testCopy {
 
 func TestLastPagesAreLoadedInOrderWhicheverConnectionIsLate(t *testing.T) {
 	for _, isStreamLate := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			c := sendLastPages(t, time.Minute)
 			var group errgroup.Group
 			var isCompleteAfterStream bool
@@ -53,7 +55,7 @@ func TestLastPagesAreLoadedInOrderWhicheverConnectionIsLate(t *testing.T) {
 }
 
 func TestMarkerTimesOutIfAChannelIsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		require.ErrorContains(t, sendLastPages(t, time.Second).lazyConnection.WaitForChunkAck(), "were loaded after 1s")
 	})
 }

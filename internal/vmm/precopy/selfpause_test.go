@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/virtualtime"
 )
 
 const (
@@ -58,7 +59,7 @@ func (g *selfPausingGuest) RaisePauseThreshold(_ context.Context, maxBytes uint6
 func copyUntilPaused(t *testing.T, guest *selfPausingGuest) {
 	const memoryBytes = 512 << 20
 	guest.maxThrottle, guest.dirtyBytes, guest.thresholdBytes = maxThrottle, memoryBytes, 256<<10
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		require.NoError(t, NewCopier(guest, guest, memoryBytes, selfPauseBudget).CopyUntilPaused(t.Context(), guest))
 	})
 }

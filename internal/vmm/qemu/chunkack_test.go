@@ -3,11 +3,11 @@ package qemu
 import (
 	"io"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/testing/virtualtime"
 	"drainless/internal/vmm"
 )
 
@@ -22,7 +22,7 @@ func (distantStream) WaitForChunkAck() ([]byte, error) {
 }
 
 func TestPauseEndsTheWaitForARoundsAcknowledgement(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		paused := make(chan struct{})
 		stream := precopyStream{distantStream{}, paused}
 		_, err := stream.WaitForChunkAck()
