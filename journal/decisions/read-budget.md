@@ -18,6 +18,8 @@ Each host has one token bucket of 8 MiB. Ten completed blocks earn one extra blo
 
 Rejected without a run: a larger allowance per second, which adds up over a store node's hosts, and a hedge delay without a cap, which waits for a frozen replica.
 
+[A later test](overload-recovery.md) showed that a tenth is too much at 80% load, and changed which reads may spend it. The figures below precede that.
+
 ## Cost
 
 On storage with a slow tail and a mean above 20 ms, about one read in twenty now costs the second fastest replica. The others wait for a hedge.

@@ -4,7 +4,7 @@ Each bug's entry has its own cost. These are the ones that a user can notice. Ex
 
 | Fix | Cost |
 |---|---|
-| [The read budget](../decisions/read-budget.md) | A longer tail on storage that is slow at random, because fewer reads are hedged. That entry has the figures. |
+| [The read budget](../decisions/read-budget.md) | A longer tail on storage that is slow at random, because most reads ask one replica for the payload first. `slow-tail`'s bystanders have a p99 of 318 ms instead of 287 ([the figures](../decisions/overload-recovery.md#the-slow-tail)). |
 | [Disk lists after a restore](../decisions/restored-disk-lists.md) | A VM keeps its first disk for life. After a restore, a grant or deletion of another disk also waits for the first disk's survey. |
 | [Snapshot manifests](../decisions/snapshot-manifests.md) | One more sync and report per `snapshot create`. A lying store node can close the records until it is revoked. |
 | [Saved images](../decisions/saved-image-fences.md) | Each `virsh start` of a VM that has run waits for one survey of its disks, which needs a quorum of each. Two syncs at each end of a domain. |

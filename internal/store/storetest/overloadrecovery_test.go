@@ -1,6 +1,7 @@
 package storetest_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"drainless/internal/store/client"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
+	"drainless/internal/testing/knownissue"
 )
 
 var overloadSeedCount = flag.Uint64("overload-seed-count", 1, "number of seeds per resource and cause of TestOverloadEndsAfterItsCause")
@@ -307,30 +309,51 @@ func (f *overloadFixture) restartNode() {
 	node.Start()
 }
 
-func TestOverloadEndsAfterItsCause(t *testing.T) {
-	causes := []struct {
-		name string
-		run  func(*overloadFixture)
-	}{
-		{"drain", (*overloadFixture).drainHost}, {"scan", (*overloadFixture).scanDisk}, {"frozen host", (*overloadFixture).freezeHost},
-		{"frozen node", (*overloadFixture).freezeNode}, {"restart", (*overloadFixture).restartNode},
+var overloadCauses = []struct {
+	name string
+	run  func(*overloadFixture)
+}{
+	{"drain", (*overloadFixture).drainHost}, {"scan", (*overloadFixture).scanDisk}, {"frozen host", (*overloadFixture).freezeHost},
+	{"frozen node", (*overloadFixture).freezeNode}, {"restart", (*overloadFixture).restartNode},
+}
+
+// checkOverloadEnds returns an error unless the earlier latency is back within recoveryTimeout of the cause's end.
+func checkOverloadEnds(t *testing.T, resource limitedResource, causeIndex int, seed uint64) error {
+	f := newOverloadFixture(t, seed*uint64(len(overloadCauses))+uint64(causeIndex), resource)
+	earlierLatency := slices.Min(f.measureMeanLatencies(3 * time.Second))
+	overloadCauses[causeIndex].run(f)
+	latencies := f.measureMeanLatencies(recoveryTimeout)
+	description := fmt.Sprintf("%d blocks, read ratio %g: the mean latency was %s, and in each second after the cause %s",
+		f.requestBlocks, f.readRatio, earlierLatency, latencies)
+	t.Log(description)
+	// At this load, the mean of one second varies by a few service times, and some seconds have a burst.
+	if slices.Min(latencies[len(latencies)-2:]) >= 2*earlierLatency+time.Duration(f.requestBlocks)*serviceTimePerBlock {
+		return errors.New(description)
 	}
+	return nil
+}
+
+func TestOverloadEndsAfterItsCause(t *testing.T) {
 	for _, resource := range []limitedResource{resourceLinks, resourceCPUs, resourceSpace} {
-		for causeIndex, cause := range causes {
+		for causeIndex, cause := range overloadCauses {
 			for seed := *firstSeed; seed < *firstSeed+*overloadSeedCount; seed++ {
 				t.Run(fmt.Sprintf("%s/%s/%d", resource, cause.name, seed), func(t *testing.T) {
 					t.Parallel()
-					f := newOverloadFixture(t, seed*uint64(len(causes))+uint64(causeIndex), resource)
-					earlierLatency := slices.Min(f.measureMeanLatencies(3 * time.Second))
-					cause.run(f)
-					latencies := f.measureMeanLatencies(recoveryTimeout)
-					description := fmt.Sprintf("%d blocks, read ratio %g: the mean latency was %s, and in each second after the cause %s",
-						f.requestBlocks, f.readRatio, earlierLatency, latencies)
-					t.Log(description)
-					// At this load, the mean of one second varies by a few service times, and one in a hundred has a burst.
-					require.Less(t, slices.Min(latencies[len(latencies)-2:]), 2*earlierLatency+time.Duration(f.requestBlocks)*serviceTimePerBlock, description)
+					require.NoError(t, checkOverloadEnds(t, resource, causeIndex, seed))
 				})
 			}
 		}
 	}
+}
+
+func TestScanEndsOnNodesWhoseCPUsAreBusyWithWrites(t *testing.T) {
+	t.Parallel()
+	const scanIndex, writeOnlySeed = 1, 2
+	require.NoError(t, checkOverloadEnds(t, resourceCPUs, scanIndex, writeOnlySeed))
+}
+
+func TestCatchUpOverBusyLinksEndsInTime(t *testing.T) {
+	t.Parallel()
+	const restartIndex, seed = 4, 21
+	knownissue.ExpectFailure(t, "busy-links-recover-late", checkOverloadEnds(t, resourceLinks, restartIndex, seed))
 }
