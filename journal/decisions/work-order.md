@@ -166,6 +166,8 @@ These are single runs, and none on 32 cores was valid. **Neither change is shipp
 
 ## What remains
 
+[The CPU time of a handoff](handoff-cpu-time.md) has the next round, which replaced the interval of 350 ms.
+
 - **The mixed wave, its pauses and `storm-full.yaml`** are short of CPU time on one machine, as counted above. A small program for the sandbox's setup would save about 1.5% of the machine.
 - **Fences are one frame per segment**, in one packet and one commit per store node. Encoding and decoding all messages took 1.4% of the agents' and store nodes' CPU time while the fences of `storm-large-disks.yaml` were sent, and
   1.3% before. A frame per node would save less than that, since each segment still checks and records its fence. It was not built.

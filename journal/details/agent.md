@@ -49,7 +49,7 @@ A pause is a chain of wake-ups, so on a busy host its length is mostly waiting f
 The space for a record is reserved before the host accepts a VM or an attempt, so no later save can fail for lack of space or descriptors. Of the VMs that have left or ended, the latest 256 keep their records, and the others only their grant floors. The table of floors keeps 64 KiB allocated, so a full host can still revoke the grant of a start that it has refused.
 
 - the source's VMM does not answer, or cannot migrate with the options;
-- the destination is silent for 15 s, or its round trip stays above 7/12 of `--max-pause` (46 ms) and above 5 ms;
+- the destination is silent for 15 s, or its round trip stays above 7/12 of `--max-pause` (46 ms) and above 5 ms, for 1 s after its first sample;
 - the destination cannot launch the VMM or reach a quorum of some segment. Until the pause begins, it acknowledges memory only with an echo from a quorum that is at most 1 s old. A host's disks share those echoes, and the last rounds before a barrier rely on that of their announcement;
 - the destination's runtime directory is full, or its agent would have fewer than 64 file descriptors left, besides those that it reserves for each VM's queues and outgoing migration.
 
