@@ -25,6 +25,7 @@ import (
 
 	"github.com/tidwall/btree"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/metadata"
@@ -149,6 +150,7 @@ type cache struct {
 	updateTime time.Time
 	// nextClaimTime follows a claim that etcd did not answer.
 	nextClaimTime time.Time
+	stallState
 }
 
 func (c *cache) applyEvents(events []*clientv3.Event) error {
@@ -280,6 +282,10 @@ func (e *Election) followWatch(ctx context.Context, state *cache, takeover *time
 			takeover.Reset(e.getTakeoverDelay(state))
 			silence.Reset(minWatchSilence)
 		case <-takeover.C:
+			if delay := e.getStallDelay(ctx, state); delay > 0 {
+				takeover.Reset(delay)
+				continue
+			}
 			if term, err := e.claimTerm(ctx, state); term != nil || err != nil {
 				return term, err
 			}
@@ -326,7 +332,7 @@ func (e *Election) checkContinuity(ctx context.Context, state *cache, events []*
 
 // getTakeoverDelay is zero if nobody leads, or if an earlier process of this controller did.
 func (e *Election) getTakeoverDelay(state *cache) time.Duration {
-	if state.leadership.Name == "" || e.isOwn(state.leadership) {
+	if !e.hasOtherLeader(state) {
 		return max(0, time.Until(state.nextClaimTime))
 	}
 	return takeoverDelay
@@ -368,14 +374,23 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 			events = e.client.Watch(watchCtx, keyPrefix, clientv3.WithPrefix(), clientv3.WithRev(state.revision+1))
 			timeout.Stop()
 		}
-		if err := e.followReceivedEvents(ctx, state, events); err != nil {
+		if page, err = e.loadPage(ctx, state, events, page.nextCursor); err != nil {
 			return nil, err
 		}
-		pageCtx, cancel := context.WithTimeout(ctx, loadTimeout)
-		page, err = readPage(pageCtx, e.client, page.nextCursor, state.revision, e.pageSize)
-		cancel()
-		if err != nil {
-			return nil, err
+	}
+}
+
+// loadPage tries for loadTimeout. Each election in etcd fails a read, and a large fleet's load may never fit between two.
+func (e *Election) loadPage(ctx context.Context, state *cache, events clientv3.WatchChan, cursor string) (keyPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	for {
+		if err := e.followReceivedEvents(ctx, state, events); err != nil {
+			return keyPage{}, err
+		}
+		page, err := readPage(ctx, e.client, cursor, state.revision, e.pageSize)
+		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) || clock.Sleep(ctx, retryDelay) != nil {
+			return page, err
 		}
 	}
 }
@@ -417,9 +432,7 @@ func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 	case err == nil:
 		return term, nil
 	case !errors.Is(err, ErrDeposed):
-		e.warnings.Do(func() {
-			e.logger.Warn(cmp.Or(e.GetProblem(), "no leader is renewing its term, and etcd does not answer a claim"), "error", err)
-		})
+		e.logUnansweredClaim(err)
 		// If this controller's member is too slow to lead, another one gets its turn.
 		state.nextClaimTime = time.Now().Add(2 * takeoverDelay)
 	case term.seenRevision <= state.revision:
