@@ -191,7 +191,7 @@ func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*n
 	for _, grant := range disk.grants {
 		grants = append(grants, &nodepb.KnownGrant{Number: grant.Number, Holder: grant.Host, BootId: grant.BootID, AttemptId: grant.Attempt})
 	}
-	for index := range uint32(vdisk.MaxSegmentCount) {
+	for index := range disk.segmentCount {
 		key := segmentKey{vdisk.ID(request.DiskId), index}
 		if r, exists := s.image.replicas[key]; exists {
 			report := s.buildReport(key)
@@ -231,7 +231,8 @@ func (w *World) checkConfiguration(key segmentKey, signed *signedConfig) {
 	if config.Version <= previous.Version {
 		return
 	}
-	w.segments[key] = signed
+	disk := w.getDisk(uint64(key.disk))
+	w.segments[key], disk.segmentCount = signed, max(disk.segmentCount, key.index+1)
 	for slot, member := range config.Members {
 		if member.JoinedVersion == previous.Members[slot].JoinedVersion {
 			continue

@@ -84,6 +84,8 @@ type diskState struct {
 	// grants rise in number, from the fence upward.
 	grants []vdisk.Grant
 	fence  vdisk.Epoch
+	// segmentCount covers every segment that a store node has had.
+	segmentCount uint32
 }
 
 func (d *diskState) getHighestGrantNumber() uint32 {
