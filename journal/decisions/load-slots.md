@@ -10,3 +10,26 @@ Channels had 28% of that, streams 22%, and the store's connections 10%, which is
 ## Choice
 
 A host decrypts and loads at most as many chunks at once as half of its CPUs and three quarters of its Go processors, and at least one.
+
+| Rule | Reason |
+|---|---|
+| A load gives up its slot whenever its socket is empty (`TryRead`). | The first design held it for a chunk, with a timeout of 20 ms. On a host with one slot, each chunk of a slow source would then stop all others. It was not built. |
+| A slot is lost after 100 ms. | A write into a frozen QEMU never returns. |
+| Nothing waits from the pause notice on, nor does the first MiB on a stream after an acknowledgement. | QEMU stops by itself, and its last pages can precede the notice. |
+| Streams go first, and then the channels of the oldest attempt. | The notice may be behind a stream's chunks. The oldest attempt converges at full speed. |
+| A chunk goes first after 250 ms. | A source gives up after 15 s without progress. The first version counted from the last wait, so that a chunk could wait 250 ms for each of its parts. |
+| No limit in the controller | It knows neither CPUs nor links, and a synchronized drain needs all attempts open. |
+
+## Results
+
+Three alternating runs on 32 vCPUs, with real processes and stand-in guests. Each host has 6 Go processors.
+
+| | 49cfade5 | 4 slots, shipped | 5 slots |
+|---|---|---|---|
+| Requests over 200 ms | 38,024; 28,150; 29,789 | 0, 0, 0 | 0, 0, 0 |
+| Request p99, ms | 1,435; 1,280; 1,269 | 20, 22, 19 | 33, 37, 32 |
+| Longest request, ms | 2,340; 2,393; 2,238 | 56, 54, 45 | 77, 87, 80 |
+| I/O stall p99, ms | 100, 93, 78 | 33, 29, 25 | 50, 57, 52 |
+| Seconds | 8.6, 8.0, 8.2 | 8.7, 8.3, 8.3 | 8.1, 7.6, 7.6 |
+
+With 3 Go processors and one destination, on 8 busy vCPUs, the drain took 5.5 and 8.1 s instead of 3.2 to 3.9. The machine's load rose between those runs, so the cost of 2 slots is not established.

@@ -56,7 +56,7 @@ func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link
 		ctx: ctx, destination: &handoff.Peer{Name: command.Destination, Address: command.DestinationAddress},
 	}
 	flow := e.config.Pacer.NewFlow(command.Assignment.Spec.MemoryBytes)
-	s, err := e.dialStream(ctx, e.config.Transport.WithUnsentLimit(maxUnsentBytes).WithSocketControl(func(_, _ string, socket syscall.RawConn) error {
+	s, err := e.dialStream(ctx, e.config.Transport.WithReno().WithUnsentLimit(maxUnsentBytes).WithSocketControl(func(_, _ string, socket syscall.RawConn) error {
 		l.paced = flow.AddSocket(socket)
 		return nil
 	}), l.destination, peerTimeout)

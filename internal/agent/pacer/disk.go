@@ -58,7 +58,7 @@ func (p *Pacer) addDiskConnection(readStatus func() diskStatus) {
 
 func (d *diskTraffic) pollBacklog(now time.Time) {
 	elapsed := min(now.Sub(d.pollTime), saturationTime)
-	if d.pollTime = now; d.backlogBytes > maxDiskBacklogBytes && elapsed < starvationTime {
+	if d.pollTime = now; d.backlogBytes > maxDiskBacklogBytes && elapsed < saturationTime {
 		d.backlogTime = min(d.backlogTime+elapsed, 2*saturationTime)
 	} else {
 		d.backlogTime = max(d.backlogTime-recoveryFactor*elapsed, 0)
@@ -71,9 +71,7 @@ func (d *diskTraffic) pollBacklog(now time.Time) {
 		if c.status = c.readStatus(); c.status.isClosed {
 			continue
 		}
-		if previous.backlogBytes > 0 {
-			d.creditBytes += int(c.status.acknowledgedBytes-previous.acknowledgedBytes) / diskBytesPerCredit
-		}
+		d.creditBytes += int(c.status.acknowledgedBytes-previous.acknowledgedBytes) / diskBytesPerCredit
 		if c.status.backlogBytes > 0 {
 			d.backlogged, d.backlogBytes = append(d.backlogged, c), d.backlogBytes+c.status.backlogBytes
 		} else {
@@ -83,6 +81,14 @@ func (d *diskTraffic) pollBacklog(now time.Time) {
 	if d.creditBytes = min(d.creditBytes, maxCreditBytes); d.backlogTime < saturationTime {
 		d.creditBytes = 0
 	}
+}
+
+// spendCredit charges a later round half, because its guest is throttled for as long as it is slow.
+func (d *diskTraffic) spendCredit(writeBytes int, isLaterRound bool) {
+	if isLaterRound {
+		writeBytes /= 2
+	}
+	d.creditBytes = max(d.creditBytes, 0) - writeBytes
 }
 
 func (p *Pacer) mustYieldToDisks(now time.Time) bool {

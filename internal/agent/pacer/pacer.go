@@ -286,7 +286,7 @@ func (p *Pacer) admitWaiter(index int, now time.Time) {
 		c.isActive, c.progressTime, p.activeConnections = true, now, append(p.activeConnections, c)
 	}
 	c.isWriting, c.writeTime, c.flow.writeTime, p.admissionTime = true, now, now, now
-	p.disks.creditBytes = max(p.disks.creditBytes-c.writeBytes, -c.writeBytes)
+	p.disks.spendCredit(c.writeBytes, c.flow.firstRoundBytes == 0)
 	if c.flow.firstRoundBytes > 0 {
 		c.flow.firstRoundBytes = max(1, c.flow.firstRoundBytes-int64(c.writeBytes))
 	}

@@ -45,6 +45,8 @@ func TestPrecopyKeepsAFifthOfTheLinkBesideABulkWriter(t *testing.T) {
 			go link.sendDiskWrites(ctx, pacer, &pendingCount, func() {})
 			measureShare(saturationTime + starvationTime)
 			require.InDelta(t, 0.2, measureShare(time.Second), 0.005, "at %g bytes per second", bytesPerSecond)
+			flow.EndFirstRound()
+			require.InDelta(t, 1.0/3, measureShare(time.Second), 0.01, "a later round at %g bytes per second", bytesPerSecond)
 		})
 	}
 }

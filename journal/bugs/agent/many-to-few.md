@@ -1,11 +1,16 @@
 # Draining many hosts onto a few stalls the guests that already run there
 
-**Found by** a load scenario that a model wrote: eight hosts are emptied at once onto two.
+**Found by** a load scenario that a model wrote, `scenarios/many-to-few.yaml`: eight hosts are emptied at once onto two.
 
-**Symptom.** In three runs on 0.4.0, the resident databases had a p99 of 2 to 12 s, against 46 to 291 ms on 0.3.0. The hypervisor withheld CPU time from those runs, and a lighter load on undisturbed CPUs had 753 to 2,765 requests over 200 ms against none.
+**Symptom.** On 0.4.0, about 30,000 requests took over 200 ms, and the slowest 2.3 s. On links of 1 Gbit/s, four sources were enough for 5% of the residents' requests to take that long.
 
-**Suspected cause.** It was read from the code, and not traced. Each source bounds its own writers, but the destination bounds nothing: every channel decrypts and allocates in the agent that serves the residents' disks (`serveChannel`). Extra read payloads then amplified the delay.
+**Causes.** Each source bounded itself, and the destination nothing.
 
-**Open.** Extra read payloads now have a budget, and the scenario was not measured for this entry. The destination's loads still need slots, which must expire so that a stalled source holds none, and which a pause must skip.
+1. The agent's store connections waited for a Go processor behind dozens of loads.
+2. The sources' minimum windows added up, and overflowed the queue of the destination's link.
 
-**Test.** `TestDestinationLoadsNoMoreChunksAtOnceThanASourceSends` in `internal/agent/migration` is expected to fail. It shows the missing bound, not the latency.
+**Fix.** [Loads need a slot](../../decisions/load-slots.md), and [the sources divide one window](../../decisions/fan-in.md).
+
+**Cost.** The scenario takes as long as before. A source of 0.4.0 ignores its share of the link, so the second fix applies once the sources are upgraded.
+
+**Tests.** `loadslots_test.go` and `fanin_test.go` in `internal/agent/migration`, and `destination_test.go` in `internal/agent/pacer`.
