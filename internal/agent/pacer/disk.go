@@ -17,8 +17,8 @@ const (
 	saturationTime     = time.Second
 	diskBytesPerCredit = 4
 	maxCreditBytes     = 4 << 20
-	// Time without a backlog counts recoveryFactor times against saturationTime.
-	recoveryFactor = 4
+	// Each end of a backlog counts recoveryTime against saturationTime: disks that catch up need the whole yield.
+	recoveryTime = 200 * time.Millisecond
 	// A poll reads the connections that had a backlog, and polledDiskConnectionCount others in turn.
 	polledDiskConnectionCount = 8
 )
@@ -57,11 +57,11 @@ func (p *Pacer) addDiskConnection(readStatus func() diskStatus) {
 }
 
 func (d *diskTraffic) pollBacklog(now time.Time) {
-	elapsed := min(now.Sub(d.pollTime), saturationTime)
-	if d.pollTime = now; d.backlogBytes > maxDiskBacklogBytes && elapsed < saturationTime {
+	elapsed, hadBacklog := now.Sub(d.pollTime), d.backlogBytes > maxDiskBacklogBytes
+	if d.pollTime = now; hadBacklog && elapsed < saturationTime {
 		d.backlogTime = min(d.backlogTime+elapsed, 2*saturationTime)
 	} else {
-		d.backlogTime = max(d.backlogTime-recoveryFactor*elapsed, 0)
+		d.backlogTime = max(d.backlogTime-elapsed, 0)
 	}
 	count := min(len(d.idle), polledDiskConnectionCount)
 	polled := slices.Concat(d.backlogged, d.idle[:count])
@@ -77,6 +77,9 @@ func (d *diskTraffic) pollBacklog(now time.Time) {
 		} else {
 			d.idle = append(d.idle, c)
 		}
+	}
+	if hadBacklog && d.backlogBytes <= maxDiskBacklogBytes {
+		d.backlogTime = max(d.backlogTime-recoveryTime, 0)
 	}
 	if d.creditBytes = min(d.creditBytes, maxCreditBytes); d.backlogTime < saturationTime {
 		d.creditBytes = 0

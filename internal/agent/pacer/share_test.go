@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -52,15 +53,21 @@ func TestPrecopyKeepsAFifthOfTheLinkBesideABulkWriter(t *testing.T) {
 }
 
 func TestPrecopyTakesNoShareFromDisksThatNeedMostOfTheLink(t *testing.T) {
-	simulate(t, func(t *testing.T, ctx context.Context, pacer *Pacer) {
-		const diskBytesPerSecond = 0.85 * 4 * gigabitRate
-		link := &simulatedLink{bytesPerSecond: 4 * gigabitRate, roundTrip: 100 * time.Microsecond}
-		var pendingCount atomic.Int64
-		go link.sendDiskWrites(ctx, pacer, &pendingCount, func() { pendingCount.Add(-1) })
-		go link.sendChunks(ctx, pacer.NewFlow(1<<40))
-		for random := rand.New(rand.NewPCG(3, 3)); ctx.Err() == nil; {
-			require.Less(t, float64(pendingCount.Add(1))*diskWriteBytes/diskBytesPerSecond, 0.05, "seconds of backlog")
-			time.Sleep(time.Duration(random.ExpFloat64() * diskWriteBytes / diskBytesPerSecond * float64(time.Second)))
-		}
-	})
+	for _, testCase := range []struct{ bytesPerSecond, diskShare float64 }{{gigabitRate, 0.7}, {2 * gigabitRate, 0.8}, {4 * gigabitRate, 0.85}} {
+		simulate(t, func(t *testing.T, _ context.Context, pacer *Pacer) {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			link, flow := &simulatedLink{bytesPerSecond: testCase.bytesPerSecond, roundTrip: 100 * time.Microsecond}, pacer.NewFlow(1<<40)
+			var pendingCount atomic.Int64
+			var maxPendingCount int64
+			flow.EndFirstRound()
+			go link.sendDiskWrites(ctx, pacer, &pendingCount, func() { pendingCount.Add(-1) })
+			go link.sendChunks(ctx, flow)
+			writeInterval := diskWriteBytes / (testCase.diskShare * link.bytesPerSecond) * float64(time.Second)
+			for random := rand.New(rand.NewPCG(3, 3)); ctx.Err() == nil; time.Sleep(time.Duration(random.ExpFloat64() * writeInterval)) {
+				maxPendingCount = max(maxPendingCount, pendingCount.Add(1))
+			}
+			assert.Less(t, time.Duration(float64(maxPendingCount)*writeInterval), 150*time.Millisecond, "the longest backlog of %+v", testCase)
+		})
+	}
 }

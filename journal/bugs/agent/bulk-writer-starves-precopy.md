@@ -11,8 +11,11 @@ A second cause showed only after the first was fixed: rounds under 4 MiB use the
 
 **What failed.** With a fifth of the link in all rounds, the guest was still refused in one run of two: it needs a tenth even when throttled, and one slow round counts as a stall.
 A quarter from the first backlog on was rejected by arithmetic, since disks that need 80% of the link would fall behind for the whole drain.
+A first test for a lasting backlog only required one for four fifths of the time. Simulated disks that needed 70% of 1 Gbit/s met it, and fell 590 ms behind. Each end of a backlog now counts 200 ms against that second.
 
 **Cost.** A writer that fills the link loses a fifth of it during a first round, and a third during later ones, instead of 7% at 2 Gbit/s.
-Disks that need 80 to 86% of a link, and have had a backlog for a second, may keep it until the pre-copy ends.
+Disks that need over two thirds of a link, and have had an unbroken backlog for a second, may keep it until the pre-copy ends.
+
+**Result.** The guest moves in 9 to 10 s, in six runs of six. With the earlier test for a backlog, 2 of 17 runs were refused, on a machine with a load of about 100. The cause was not established.
 
 **Tests.** `TestPrecopyKeepsAFifthOfTheLinkBesideABulkWriter` and `TestPrecopyTakesNoShareFromDisksThatNeedMostOfTheLink` in `internal/agent/pacer`.
