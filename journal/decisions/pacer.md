@@ -82,5 +82,5 @@ The scripts with 1% loss and a store node down, and with a Commit that is lost t
 ## What it costs
 
 - One `getsockopt` per chunk, and a poll every 0.5 ms while the window is full.
-- The pacer sees only its own host's sending. Several sources that send to one destination each keep their minimum.
+- The pacer sees only its own host's sending, so [the sources of one destination divide their minimum](fan-in.md).
 - Reno is slower than BBR on a long path that loses packets.
