@@ -157,7 +157,7 @@ func (x *index) countSettledPages(s *segment) (queuedChunks []uint32) {
 		}
 		set := c.detail.paged
 		if set != nil {
-			s.livePageCount += set.current.countBelow(ChunkBlocks)
+			s.livePageCount += set.countDataEntries()
 			set.isDamaged = set.isDamaged || slices.ContainsFunc(set.pages, isLost)
 		}
 		if c.detail.getMergeWeight() >= x.minMergeWeight || set != nil && (set.isDamaged || set.needsResolution()) {

@@ -44,11 +44,9 @@ func (x *index) clearChunk(s *segment, c *chunk) {
 	for _, move := range set.moves {
 		x.releaseFilePage(s, c.getBlock(move.getOffset()), move.getLocation())
 	}
-	x.addLivePages(s, -set.current.countBelow(ChunkBlocks))
-	for i, word := range set.current {
-		set.stale[i] |= word
-	}
-	set.current, set.moves, set.isContested = blockMask{}, nil, false
+	x.addLivePages(s, -set.countDataEntries())
+	set.stale.addMask(&set.current)
+	set.current, set.zeros, set.moves, set.isContested = blockMask{}, nil, nil, false
 }
 
 // releaseDeletedChunks frees about deletionStepBlockCount entries that are detached or belong to

@@ -42,7 +42,9 @@ func (e *Engine) foldLayers() (hasProgressed bool, err error) {
 			err = e.applyMaintenanceRecords(appendLayerTable(e.record[:0], s, s.key, remaining), 0)
 			continue
 		}
-		workCount += 1 + c.countEntries(0, ChunkBlocks)
+		if workCount += 1 + c.countEntries(0, ChunkBlocks); c.getPageSet() != nil && c.detail.paged.zeros != nil {
+			workCount += c.detail.paged.zeros.countBelow(ChunkBlocks)
+		}
 		err = e.foldChunk(s, chunkReference{source, c.index})
 	}
 	return err == nil, err
@@ -85,9 +87,7 @@ func (e *Engine) moveChunk(s, source *segment, c *chunk, pages *loadedPages) err
 	if !isZeroVersion(c.base) {
 		zeros = append(zeros, Extent{c.base, c.getFirstBlock(), c.count * ChunkBlocks, true})
 	}
-	for _, run := range c.listRuns() {
-		zeros = append(zeros, c.getExtent(run))
-	}
+	zeros = append(zeros, c.listZeroExtents(pages)...)
 	entries := slices.Collect(c.iterateEntries(pages))
 	recordBytes := chunkImageBytes + len(zeros)*writeRecordBytes + len(entries)*(writeRecordBytes+blockReferenceBytes)
 	if err := e.reserveSpace(0, recordBytes, e.getMetadataReserve()); err != nil {

@@ -16,21 +16,22 @@ const (
 	detailImageBytes  = 8 + 2 + 2 + 2
 	entryImageBytes   = 2 + versionBytes + blockReferenceBytes
 	runImageBytes     = versionBytes + 2 + 2
-	// setImageBytes allows for two masks without a zero word.
-	setImageBytes = 8 + 1 + 2*(2+maskBytes) + 2
+	// maskImageBytes is for a mask without a zero word.
+	maskImageBytes = 2 + maskBytes
+	setImageBytes  = 8 + 1 + 2*maskImageBytes + 2
 
 	// entryFlagReplacement shares a field with the offset.
 	entryFlagReplacement = 1 << 15
 
 	// These share one byte in the image of a pageSet.
-	setFlagContested, setFlagDamaged = 1, 2
+	setFlagContested, setFlagDamaged, setFlagZeros = 1, 2, 4
 )
 
 // getImageBytes returns the most that the detail adds to the chunk's record.
 func (d *chunkDetail) getImageBytes() int {
 	sizeBytes := detailImageBytes + len(d.entries)*entryImageBytes + len(d.runs)*runImageBytes
 	if set := d.paged; set != nil {
-		sizeBytes += setImageBytes + len(set.pages)*entryImageBytes + len(set.moves)*8
+		sizeBytes += setImageBytes + len(set.pages)*entryImageBytes + len(set.moves)*8 + int(encodeBool(set.zeros != nil))*maskImageBytes
 	}
 	return sizeBytes
 }
@@ -74,8 +75,12 @@ func appendChunkFields(record []byte, c *chunk) []byte {
 	if set == nil {
 		return appendEntries(record, nil)
 	}
-	record = append(littleEndian.AppendUint64(appendEntries(record, set.pages), set.digest), encodeBool(set.isContested)*setFlagContested|encodeBool(set.isDamaged)*setFlagDamaged)
+	flags := encodeBool(set.isContested)*setFlagContested | encodeBool(set.isDamaged)*setFlagDamaged | encodeBool(set.zeros != nil)*setFlagZeros
+	record = append(littleEndian.AppendUint64(appendEntries(record, set.pages), set.digest), flags)
 	record = appendMask(appendMask(record, invertUnbuffered(set.current, &d.mask)), set.stale)
+	if set.zeros != nil {
+		record = appendMask(record, *set.zeros)
+	}
 	record = littleEndian.AppendUint16(record, uint16(len(set.moves)))
 	for _, move := range set.moves {
 		record = littleEndian.AppendUint64(record, uint64(move))
@@ -217,6 +222,9 @@ func (d *decoder) readDetail(c *chunk) (isValid bool) {
 	digest, flags := d.readUint64(), d.readUint8()
 	*set = pageSet{pages: pages, moves: set.moves, digest: digest, isContested: flags&setFlagContested != 0, isDamaged: flags&setFlagDamaged != 0}
 	set.current, set.stale = invertUnbuffered(d.readMask(), &c.detail.mask), d.readMask()
+	if flags&setFlagZeros != 0 {
+		set.zeros = new(d.readMask())
+	}
 	set.moves = resizeCompactly(set.moves, int(d.readUint16()))
 	for i := range set.moves {
 		set.moves[i] = pageMove(d.readUint64())
@@ -228,9 +236,12 @@ func (d *decoder) readDetail(c *chunk) (isValid bool) {
 func (p *pageSet) isValid() bool {
 	for i, move := range p.moves {
 		offset := move.getOffset()
-		if offset >= ChunkBlocks || !p.current.hasOffset(offset) || !move.getLocation().hasPage() || i > 0 && offset <= p.moves[i-1].getOffset() {
+		if offset >= ChunkBlocks || !p.current.hasOffset(offset) || p.isZero(offset) || !move.getLocation().hasPage() || i > 0 && offset <= p.moves[i-1].getOffset() {
 			return false
 		}
+	}
+	if p.zeros != nil && p.countDataEntries()+p.zeros.countBelow(ChunkBlocks) != p.current.countBelow(ChunkBlocks) {
+		return false
 	}
 	firstOffset := p.pages[0].offset
 	return len(p.pages) > parityPageCount && len(p.pages) <= maxSetPageCount && p.pages[p.countEntryPages()].offset == ChunkBlocks &&

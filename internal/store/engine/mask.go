@@ -18,6 +18,12 @@ func (m *blockMask) addOffset(offset uint16)      { m[offset/64] |= 1 << (offset
 func (m *blockMask) removeOffset(offset uint16)   { m[offset/64] &^= 1 << (offset % 64) }
 func (m *blockMask) isEmpty() bool                { return *m == blockMask{} }
 
+func (m *blockMask) addMask(other *blockMask) {
+	for i, word := range other {
+		m[i] |= word
+	}
+}
+
 // countBelow returns the number of lower offsets. offset may be ChunkBlocks.
 func (m *blockMask) countBelow(offset uint16) (count int) {
 	for _, word := range m[:offset/64] {

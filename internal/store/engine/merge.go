@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// defaultMergeWeight is the number of buffered entries from which a chunk is worth its
+	// defaultMergeWeight is the number of buffered entries and zero runs from which a chunk is worth its
 	// pages. It trades memory and restart time against index pages written per block.
 	defaultMergeWeight = 32
 	// mergeStepChunkCount and resolveStepPageCount bound one step to about 1 MiB of I/O.
@@ -41,6 +41,8 @@ type mergeJob struct {
 	current  blockMask
 	moves    []pageMove
 	buffered []entry
+	// hasRuns is set if buffered includes the zero runs.
+	hasRuns bool
 	// pages is that of the new pageSet.
 	pages []entry
 }
@@ -248,6 +250,10 @@ func (e *Engine) snapshotChunk(job *mergeJob, c *chunk) bool {
 			job.buffered = append(job.buffered, stored)
 		}
 	}
+	if job.hasRuns = e.index.shouldPageRuns(c); job.hasRuns {
+		job.buffered = c.appendRunEntries(job.buffered)
+		slices.SortFunc(job.buffered, func(a, b entry) int { return cmp.Compare(a.offset, b.offset) })
+	}
 	set := c.detail.paged
 	if set == nil {
 		return len(job.buffered) > 0
@@ -313,7 +319,7 @@ func (e *Engine) installMerge(job *mergeJob, locations []location) error {
 		return nil
 	}
 	d := c.detail
-	recordBytes := chunkImageBytes + d.getImageBytes() + setImageBytes + len(job.pages)*entryImageBytes + (len(job.buffered)+len(job.moves))*pagedSlotRecordBytes
+	recordBytes := chunkImageBytes + d.getImageBytes() + setImageBytes + maskImageBytes + len(job.pages)*entryImageBytes + (len(job.buffered)+len(job.moves))*pagedSlotRecordBytes
 	if err := e.reserveSpace(0, recordBytes, 0); err != nil {
 		return err
 	}
@@ -334,6 +340,9 @@ func (e *Engine) installMerge(job *mergeJob, locations []location) error {
 		e.files.claimLocation(locations[i], s.getOwner(c.getFirstBlock()))
 	}
 	records := e.absorbBuffered(e.record[:0], job, c)
+	if job.hasRuns {
+		c.absorbRuns(job.buffered)
+	}
 	x.endChange(s, c)
 	e.appendMaintenanceRecords(appendChunkRecord(records, recordChunkUpdate, s.key, c))
 	return nil
@@ -356,10 +365,8 @@ func (e *Engine) absorbBuffered(records []byte, job *mergeJob, c *chunk) []byte 
 		if len(snapshot) == 0 || snapshot[0] != stored {
 			return false
 		}
-		digest := blockWeights[stored.offset] * hashVersion(stored.version)
-		c.digest, set.digest = c.digest-digest, set.digest+digest
+		c.markPaged(stored)
 		d.mask.removeOffset(stored.offset)
-		set.current.addOffset(stored.offset)
 		markPaged(stored.location)
 		return true
 	})

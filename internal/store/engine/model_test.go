@@ -241,7 +241,8 @@ func requireAccounting(t testing.TB, e *Engine) {
 				require.Zero(t, unusedBytes)
 				continue
 			}
-			require.InDelta(t, maskBytes, unusedBytes, maskBytes)
+			maskCount := 2 + int(encodeBool(set.zeros != nil))
+			require.InDelta(t, maskCount*maskBytes/2, unusedBytes, float64(maskCount*maskBytes/2))
 			pageCount -= len(set.pages) - countLostPages(set.pages)
 			if set.current.isEmpty() {
 				continue // No block needs these pages, so damage to them is never repaired.
@@ -251,7 +252,8 @@ func requireAccounting(t testing.TB, e *Engine) {
 			e.loadPages(&load, PendingRead.Finish)
 			require.False(t, load.sets[0].hasFailed)
 			load.sets[0].visitEntries(&set.current, nil, func(stored entry) {
-				if set.findMove(stored.offset) == zeroLocation {
+				require.Equal(t, stored.location == zeroLocation, set.isZero(stored.offset))
+				if stored.location != zeroLocation && set.findMove(stored.offset) == zeroLocation {
 					require.True(t, e.index.pagedSlots.hasSlot(e.files.getSlot(stored.location)))
 					requireOwner(c.getBlock(stored.offset), stored.location)
 				}

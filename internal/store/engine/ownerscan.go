@@ -231,7 +231,7 @@ func (e *Engine) markPagedEntries(load *pageLoad) (err error) {
 func (e *Engine) visitPagedEntries(c *chunk, pages *loadedPages) {
 	e.index.resolveStale(c, pages)
 	firstOwner := pages.segment.getOwner(c.getFirstBlock())
-	pages.visitEntries(&pages.set.current, pages.set.moves, func(stored entry) {
+	pages.visitEntries(new(pages.set.getDataMask()), pages.set.moves, func(stored entry) {
 		if file, page := e.files.resolveLocation(stored.location); file.isTracked() {
 			e.files.markFilePage(file, page, firstOwner+pageOwner(stored.offset))
 		} else if !pages.set.isCounted && pages.set.findMove(stored.offset) == zeroLocation {

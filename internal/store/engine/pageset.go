@@ -28,6 +28,8 @@ type pageSet struct {
 	// current has the paged blocks. stale has those whose entry in the pages has
 	// lost, and has not been read yet to free its data and correct the digest.
 	current, stale blockMask
+	// zeros has the blocks of current whose entry has zeroLocation. It is nil instead of empty.
+	zeros *blockMask
 }
 
 // pageMove is an offset above a location.
@@ -102,12 +104,19 @@ func (x *index) challengePaged(s *segment, c *chunk, offset uint16, arriving *en
 		return true
 	}
 	set := c.detail.paged
-	if order := arriving.version.Compare(set.pages[set.findPage(offset)].version); order < 0 || order == 0 && arriving.location != zeroLocation {
+	if order := arriving.version.Compare(set.pages[set.findPage(offset)].version); order < 0 || order == 0 && (arriving.location != zeroLocation || set.isZero(offset)) {
 		set.isContested = true
 		return false
 	}
 	x.dropPaged(s, c, offset)
 	return true
+}
+
+// markPaged makes stored, which is the buffered version of its block and is in the set's pages, the paged one.
+func (c *chunk) markPaged(stored entry) {
+	set, digest := c.detail.paged, blockWeights[stored.offset]*hashVersion(stored.version)
+	c.digest, set.digest = c.digest-digest, set.digest+digest
+	set.current.addOffset(stored.offset)
 }
 
 // dropPaged makes the paged entry at offset stale. It requires beginChange.
@@ -116,6 +125,10 @@ func (x *index) dropPaged(s *segment, c *chunk, offset uint16) {
 	set.current.removeOffset(offset)
 	set.stale.addOffset(offset)
 	c.digest += blockWeights[offset] * hashVersion(c.getBuffered(offset).version)
+	if set.isZero(offset) {
+		set.removeZero(offset)
+		return
+	}
 	x.addLivePages(s, -1)
 	if position, isFound := set.searchMoves(offset); isFound {
 		x.releaseFilePage(s, c.getBlock(offset), set.moves[position].getLocation())
@@ -126,7 +139,7 @@ func (x *index) dropPaged(s *segment, c *chunk, offset uint16) {
 // movePaged gives the paged entry of block another location, and reports whether it exists.
 func (x *index) movePaged(s *segment, block uint64, to location) bool {
 	c, offset := s.findChunk(block/ChunkBlocks), getOffset(block)
-	if !c.isPaged(offset) {
+	if !c.hasPagedData(offset) {
 		return false
 	}
 	x.beginChange(c)
@@ -151,7 +164,7 @@ func (x *index) resolveStale(c *chunk, pages *loadedPages) {
 		stored := pages.getEntry(offset)
 		set.stale.removeOffset(offset)
 		set.digest -= blockWeights[offset] * hashVersion(stored.version)
-		if set.isCounted {
+		if set.isCounted && stored.location.hasPage() {
 			x.releaseStalePage(pages.segment, c.getBlock(offset), stored.location)
 		}
 	}

@@ -96,7 +96,9 @@ func (c *chunk) getMasks() (data, covered blockMask) {
 	if c.detail != nil {
 		data = c.getEntryMask()
 	}
-	covered = data
+	if covered = data; c.getPageSet() != nil {
+		covered.addMask(&c.detail.paged.current)
+	}
 	for _, run := range c.listRuns() {
 		for offset := run.start; offset < run.end; offset++ {
 			covered.addOffset(offset)

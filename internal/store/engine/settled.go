@@ -64,6 +64,9 @@ func (x *index) addDetailUsage(d *chunkDetail, sign int) {
 	memoryBytes := unsafe.Sizeof(*d) + uintptr(cap(d.entries))*unsafe.Sizeof(entry{}) + uintptr(cap(d.runs))*unsafe.Sizeof(zeroRun{})
 	if set := d.paged; set != nil {
 		memoryBytes += unsafe.Sizeof(*set) + uintptr(cap(set.pages))*unsafe.Sizeof(entry{}) + uintptr(cap(set.moves))*unsafe.Sizeof(pageMove(0))
+		if set.zeros != nil {
+			memoryBytes += maskBytes
+		}
 		x.indexPageCount += sign * len(set.pages)
 	}
 	x.memoryBytes += sign * int(memoryBytes)
@@ -76,9 +79,9 @@ func (x *index) addDetailUsage(d *chunkDetail, sign int) {
 // getMergeWeight returns the memory that a merge would free, in entries.
 func (d *chunkDetail) getMergeWeight() int {
 	if d.paged == nil {
-		return len(d.entries)
+		return len(d.entries) + len(d.runs)
 	}
-	return len(d.entries) + len(d.paged.moves)/movesPerEntry
+	return len(d.entries) + len(d.runs) + len(d.paged.moves)/movesPerEntry
 }
 
 // findEntry returns the buffered entry at offset without reading it, or nil. The chunk may be nil.
@@ -179,7 +182,7 @@ func (x *index) eraseSettled(s *segment, block uint64, isErased func(vdisk.Versi
 }
 
 // countEntries returns the number of blocks from offset start to before end that have a
-// buffered or a paged entry. The chunk may be nil.
+// buffered entry, or a paged one with data. The chunk may be nil.
 func (c *chunk) countEntries(start, end uint16) int {
 	if c == nil || c.detail == nil {
 		return 0
@@ -191,7 +194,7 @@ func (c *chunk) countEntries(start, end uint16) int {
 func (c *chunk) getEntryMask() blockMask {
 	mask := c.detail.mask
 	if set := c.detail.paged; set != nil {
-		for i, word := range set.current {
+		for i, word := range set.getDataMask() {
 			mask[i] |= word
 		}
 	}
@@ -202,10 +205,24 @@ func (c *chunk) getEntryMask() blockMask {
 // their blocks. pages has all index pages of the chunk, or is nil to leave the paged versions out.
 func (c *chunk) iterateEntries(pages *loadedPages) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
+		for stored := range c.iterateWinners(pages) {
+			if stored.location != zeroLocation && !yield(stored) {
+				return
+			}
+		}
+	}
+}
+
+// iterateWinners is iterateEntries with the zero version, if that wins, of each block that has a paged entry.
+func (c *chunk) iterateWinners(pages *loadedPages) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
 		if c.detail == nil {
 			return
 		}
-		mask := c.getEntryMask()
+		mask := c.detail.mask
+		if set := c.detail.paged; set != nil {
+			mask.addMask(&set.current)
+		}
 		for offset := range mask.iterateOffsets() {
 			stored := c.getBuffered(offset)
 			if pages != nil && c.isPaged(offset) {
@@ -213,7 +230,7 @@ func (c *chunk) iterateEntries(pages *loadedPages) iter.Seq[entry] {
 					stored = paged
 				}
 			}
-			if stored.location != zeroLocation && !yield(stored) {
+			if stored.offset = offset; !isZeroVersion(stored.version) && !yield(stored) {
 				return
 			}
 		}
@@ -234,9 +251,9 @@ func (c *chunk) listExtents(pages *loadedPages) []Extent {
 			next = run.end
 		}
 	}
-	for stored := range c.iterateEntries(pages) {
+	for stored := range c.iterateWinners(pages) {
 		appendZeros(stored.offset)
-		extents = appendExtent(extents, Extent{stored.version, c.getBlock(stored.offset), 1, false})
+		extents = appendExtent(extents, Extent{stored.version, c.getBlock(stored.offset), 1, stored.location == zeroLocation})
 		next++
 	}
 	appendZeros(ChunkBlocks)

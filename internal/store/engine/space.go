@@ -240,7 +240,7 @@ func (x *index) countNewBlocks(s *segment, extent Extent) (blockCount int) {
 
 // hasData reports whether any version of block that belongs in a layer of s has a page. A lost version has none.
 func (x *index) hasData(s, layer *segment, block uint64) bool {
-	if c := layer.findChunk(block / ChunkBlocks); c.isPaged(getOffset(block)) || c.getBuffered(getOffset(block)).location.hasPage() {
+	if c := layer.findChunk(block / ChunkBlocks); c.hasPagedData(getOffset(block)) || c.getBuffered(getOffset(block)).location.hasPage() {
 		return true
 	}
 	for node := range x.iterateVersions(s, block) {

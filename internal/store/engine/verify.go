@@ -225,7 +225,8 @@ func (v *indexVerifier) filterPaged(load *pageLoad, isKept referenceFilter) {
 			continue
 		}
 		x.beginChange(c)
-		for offset := range pages.set.current.iterateOffsets() {
+		dataMask := pages.set.getDataMask()
+		for offset := range dataMask.iterateOffsets() {
 			if stored := pages.getEntry(offset); v.isDropped(s, c.getBlock(offset), stored, referencePaged, isKept) {
 				x.dropPaged(s, c, offset)
 			} else if pages.set.findMove(offset) == zeroLocation {

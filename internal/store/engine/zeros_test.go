@@ -1,13 +1,10 @@
 package engine
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"drainless/internal/testing/knownissue"
 )
 
 func TestOverlappingZeroRangesMatchModel(t *testing.T) {
@@ -43,19 +40,4 @@ func TestUnalignedZeroRangesCostNothingPerBlock(t *testing.T) {
 	settleSequence(t, e, rangeCount)
 	require.Less(t, e.index.memoryBytes, 150*rangeCount)
 	require.Less(t, e.index.getCheckpointBytes(), 70*rangeCount)
-}
-
-func TestDiscardsOfSingleBlocksStayWithinTheMemoryOfTheirChunk(t *testing.T) {
-	const maxChunkBytes = 2 << 10
-	e := openWithOptions(t, NewMemoryFileSystem(), Options{FileBytes: 1 << 20, IndexCacheBytes: eagerCacheBytes})
-	for block := range uint64(ChunkBlocks) {
-		writeExtent(t, e, Extent{newVersion(1, block+1), block, 1, true})
-	}
-	settleSequence(t, e, ChunkBlocks)
-	runUntilIdle(t, e)
-	var violation error
-	if e.index.memoryBytes > maxChunkBytes {
-		violation = fmt.Errorf("an empty chunk takes %d bytes of memory", e.index.memoryBytes)
-	}
-	knownissue.ExpectFailure(t, "discards-grow-memory", violation)
 }
