@@ -197,7 +197,12 @@ func (b *benchmark) cutPower(ctx context.Context) error {
 		return fmt.Errorf("no simulated store node is among the witnesses %v", witnessNames)
 	}
 	absentName := witnessNames[index]
-	return b.watchTerms(ctx, 1, func(ctx context.Context) (err error) {
+	return b.watchTerms(ctx, 1, func(ctx context.Context) error {
+		status, err := b.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		b.cluster.GetNode(status.Leader).Kill() // It would replace the witnesses whose gateway dies first.
 		for _, node := range b.cluster.GetNodes(pki.RoleController) {
 			node.Kill()
 		}
