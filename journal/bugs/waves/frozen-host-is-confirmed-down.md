@@ -6,7 +6,7 @@
 
 **Fix for a frozen agent.** Its kernel still accepts connections. The leader connects to the host's handoff address, and refuses the confirmation if its TLS handshake gets no answer for 2 s.
 
-**Cost.** A confirmation takes 1.5 s longer if the host has no power. A firewall between the controllers and that port leaves the earlier behavior.
+**Cost.** A confirmation takes 1.5 s longer if the host has no power. A firewall between the controllers and that port leaves the earlier behavior. Tests and the audit, which froze an agent in place of a power loss, now kill it; on a local cluster they freeze its supervisor for that.
 
 **Still open,** as `silent-host-is-confirmed-down`:
 
