@@ -3,7 +3,7 @@
 ## Problem
 
 [The order of work](work-order.md) left `storm-mixed.yaml` at 43 to 51 s, and blamed 130 to 170 ms of CPU time per handoff. Only synchronized attempts were spaced, so an ordinary drain of many small VMs saturated the CPUs.
-The targets were 40 ms, 15 s and a pause p99 of 50 ms in `storm-full.yaml`. **All three are missed.** The fourth, no request over 200 ms in `storm-large-disks.yaml` without `synchronized`, is met.
+The targets were 40 ms, 15 s and a pause p99 of 50 ms in `storm-full.yaml`. **All three are missed.** The fourth, no request over 200 ms in `storm-large-disks.yaml` without `synchronized`, is met in the runs on undisturbed CPUs.
 
 "6 cores" are Xeon vCPUs of a VM whose other 26 were busy, and "32 cores" an idle VM with EPYC vCPUs. † marks a run whose vCPUs waited for over 15 s in all. All processes were real, and no run had a violation. "Before" is c6eaa330.
 
@@ -42,6 +42,11 @@ A source starts its next attempt when its mean CPU has been idle for 30 ms since
 | Whole on 32 cores, before | 11.6 | 137 | 0 | 65 |
 | Limit of 500 ms, with the first two changes | 11.2 | 70 | 0 | 35 |
 
+The quarter ran again later, while the VM's load average was 100 to 170 and other work shared the 6 cores. Requests over 200 ms were 1,536, 87 and 616 before, alternating with 0, 7 and 0.
+Four further pairs had 2, 0, 0 and 0 with the limit of 250 ms, and 0, 23, 0 and 499 with 500 ms. The wave took 9.2 s before, 10.8 s and 12.5 s. The final code has no run on 32 cores.
+
+On 6 cores, in one run each, `paced.yaml` took 79 s before and 85 after, and `brownout.yaml` 33 and 32. Their pauses and stalls were shorter afterwards, but the machine was disturbed. `slow-tail.yaml` was not run.
+
 `full-host.yaml` took 4.87 s before and 4.98 after, and its stall p99 fell from 21 to 17 ms, in one run each on 32 cores.
 
 **Cost.** Attempts start at least 30 ms apart, and 250 ms apart on a host whose guests use every CPU. With the limit of 500 ms, `host-full-queues.yaml` without `synchronized` took 40 s instead of 22 on 6 saturated cores, which is why it is 250.
@@ -76,7 +81,8 @@ The last row is the commit "Set up a sandbox at the agent's CPU weight", which i
 **A pause has no large part.** With 1,024 requests it costs 0.83 ms on 6 cores: the destination's stream 0.28, the source's 0.3, and the guests 0.1. The largest step, importing the disks' state, takes 8%.
 A p99 of 50 ms needs 2,010 pauses in 50 ms of 32 cores, which is 0.8 ms on vCPUs that need 1.1 to 1.6 now. `storm-full.yaml` was not run at full size.
 
-**Copying memory takes 20 of the 60 ms,** and half of that is AES and the kernel's copies. These were left, since each is worth 1 to 2 ms: two copies through the stream's buffers, one standby connection per destination, resumed TLS sessions, and a larger minimum heap.
+**Copying memory takes 20 of the 60 ms,** and half of that is AES and the kernel's copies. These were left, since each is worth at most 1 to 2 ms by the profile: the copy out of the stream's buffer, one standby connection per destination, resumed TLS sessions, and a larger minimum heap.
+Sending the first round without the stream's buffer was tried, and saved 0.45 ms: the cache misses move to the next copy.
 
 ## Wrong guesses
 
