@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 )
@@ -14,6 +17,8 @@ import (
 const (
 	clockInterval     = 2 * time.Millisecond
 	maxQueuedMessages = 4096
+	// storeSlotCount store nodes at a time may be between their dial and their Hello.
+	storeSlotCount = 64
 )
 
 var errNodeDown = errors.New("the simulated node is down")
@@ -24,10 +29,13 @@ type Fleet struct {
 	helloMutex sync.Mutex
 	mutex      sync.Mutex
 	world      *World
+	storeSlots *semaphore.Weighted
 }
 
 // NewFleet returns a Fleet with no nodes, whose clock needs Run.
-func NewFleet(config Config) *Fleet { return &Fleet{world: NewWorld(config, time.Now())} }
+func NewFleet(config Config) *Fleet {
+	return &Fleet{world: NewWorld(config, time.Now()), storeSlots: semaphore.NewWeighted(storeSlotCount)}
+}
 
 // Run advances the clock until ctx ends.
 func (f *Fleet) Run(ctx context.Context) {
@@ -70,18 +78,31 @@ func (f *Fleet) ConnectHost(ctx context.Context, config nodelink.Config, h *Host
 
 // ConnectStore is ConnectHost for a store node.
 func (f *Fleet) ConnectStore(ctx context.Context, config nodelink.Config, s *Store) error {
-	return nodelink.Run(ctx, config, nodelink.OpenStore, func(ctx context.Context, stream nodelink.StoreStream) error {
-		return serveStream(ctx, f, s, &packingStream{StoreStream: stream}, func() error {
+	return nodelink.Run(ctx, config, f.openStore, func(ctx context.Context, stream nodelink.StoreStream) error {
+		return serveStream(ctx, f, s, stream, func() error {
 			f.Update(func(*World) { s.SendHeartbeat() })
 			return nil
 		})
 	})
 }
 
+// openStore waits for a slot. A stream that waited for its Hello while open would time out just after it, and so would every later one.
+func (f *Fleet) openStore(ctx context.Context, connection grpc.ClientConnInterface) (nodelink.StoreStream, error) {
+	if err := f.storeSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	releaseSlot := sync.OnceFunc(func() { f.storeSlots.Release(1) })
+	context.AfterFunc(ctx, releaseSlot)
+	stream, err := nodelink.OpenStore(ctx, connection)
+	return &packingStream{StoreStream: stream, releaseSlot: releaseSlot}, err
+}
+
 // packingStream packs the snapshot reports as a real node does, without the mutex of the Fleet.
 type packingStream struct {
 	nodelink.StoreStream
 	packsSnapshots atomic.Bool
+	// releaseSlot is called at the Hello.
+	releaseSlot func()
 }
 
 func (s *packingStream) Recv() (*nodepb.StoreCommand, error) {
@@ -93,6 +114,7 @@ func (s *packingStream) Recv() (*nodepb.StoreCommand, error) {
 }
 
 func (s *packingStream) Send(message *nodepb.StoreMessage) error {
+	s.releaseSlot()
 	if heartbeat := message.GetHeartbeat(); heartbeat != nil && s.packsSnapshots.Load() {
 		heartbeat.PackSnapshots()
 	}
