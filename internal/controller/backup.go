@@ -25,7 +25,8 @@ func (d *daemon) restoreBackup(ctx context.Context, client *clientv3.Client) err
 
 type backupService struct {
 	apiv1.UnimplementedBackupServiceServer
-	client *clientv3.Client
+	client  *clientv3.Client
+	samples *etcd.KeySamples
 	// checkRecords is leader.Service.WaitAndCheckRecords.
 	checkRecords func(context.Context) error
 }
@@ -35,7 +36,7 @@ func (s backupService) ExportRecords(ctx context.Context, request *apiv1.ExportR
 	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
-	page, err := etcd.ExportRecords(ctx, s.client, request)
+	page, err := etcd.ExportRecords(ctx, s.client, s.samples, request)
 	if problem := s.checkRecords(ctx); err == nil && problem != nil {
 		page.Problem = problem.Error()
 	}

@@ -110,7 +110,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	apiv1.RegisterOperatorServiceServer(server, d.service)
 	nodepb.RegisterHostServiceServer(server, nodeGateway)
 	nodepb.RegisterStoreServiceServer(server, nodeGateway)
-	apiv1.RegisterBackupServiceServer(server, backupService{client: client, checkRecords: d.service.WaitAndCheckRecords})
+	apiv1.RegisterBackupServiceServer(server, backupService{client: client, samples: &election.Samples, checkRecords: d.service.WaitAndCheckRecords})
 	nodepb.RegisterRevocationServiceServer(server, revocation.Service{List: config.Credentials.GetRevocations()})
 	relay.RegisterRelayServiceServer(server, d)
 	d.registerTelemetry()

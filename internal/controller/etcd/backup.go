@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	exportPageSize = 1000
+	exportPageSize = 5000
 	// maxExportPageBytes keeps a page of large archives within the limit of a gRPC message.
 	maxExportPageBytes = 32 << 20
 	// restoredKey has the digest of the backup that this etcd is restored from.
@@ -35,8 +35,8 @@ const (
 var errRestoreEnded = errors.New("the restore has ended")
 
 // ExportRecords returns one page of the records. Its error is a gRPC status.
-func ExportRecords(ctx context.Context, client *clientv3.Client, request *apiv1.ExportRecordsRequest) (*apiv1.RecordPage, error) {
-	response, err := readPage(ctx, client, request.NextKey, request.Revision, exportPageSize)
+func ExportRecords(ctx context.Context, client *clientv3.Client, samples *KeySamples, request *apiv1.ExportRecordsRequest) (*apiv1.RecordPage, error) {
+	response, err := readPage(ctx, client, samples, request.NextKey, request.Revision, exportPageSize)
 	if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) {
 		return nil, status.Errorf(codes.Aborted, "etcd does not have revision %d; repeat the backup", request.Revision)
 	} else if err != nil {

@@ -28,7 +28,7 @@ type exportClient struct {
 
 func (c exportClient) ExportRecords(ctx context.Context, request *apiv1.ExportRecordsRequest, _ ...grpc.CallOption) (*apiv1.RecordPage, error) {
 	defer c.afterPage()
-	return etcd.ExportRecords(ctx, c.client, request)
+	return etcd.ExportRecords(ctx, c.client, &etcd.KeySamples{}, request)
 }
 
 // interruptedKV cancels its caller at the transaction after remainingCount more.
@@ -46,14 +46,14 @@ func (kv *interruptedKV) Txn(ctx context.Context) clientv3.Txn {
 }
 
 func TestBackupIsOneRevisionAndItsRestoreResumes(t *testing.T) {
-	const hostCount = 2500
+	const hostCount = 6000 // More than one page.
 	ctx, source, path := t.Context(), dialExternalEtcd(t), filepath.Join(t.TempDir(), "backup")
 	term, _, err := newElection(source, "first").WaitForTerm(ctx)
 	require.NoError(t, err)
 	var changes []record.Change
 	for index := range hostCount {
 		// A page of these exceeds one transaction.
-		changes = append(changes, record.Encode(&record.Host{Name: fmt.Sprintf("%04d", index), FailureDomain: strings.Repeat("x", 2000)}))
+		changes = append(changes, record.Encode(&record.Host{Name: fmt.Sprintf("%04d", index), FailureDomain: strings.Repeat("x", 1000)}))
 	}
 	for batch := range slices.Chunk(changes, 250) {
 		require.NoError(t, term.Commit(ctx, batch))

@@ -70,6 +70,8 @@ type Index interface {
 type Election struct {
 	// NewIndex, unless nil, returns an empty Index. Set it before WaitForTerm.
 	NewIndex func() Index
+	// Samples covers the keys that this controller has loaded, followed or written.
+	Samples KeySamples
 
 	client        *clientv3.Client
 	name, address string
@@ -301,6 +303,9 @@ func (e *Election) followEvents(ctx context.Context, state *cache, events []*cli
 	if err := state.applyEvents(events); err != nil {
 		return err
 	}
+	for _, event := range events {
+		e.Samples.recordKey(strings.TrimPrefix(string(event.Kv.Key), keyPrefix), event.Type == clientv3.EventTypePut)
+	}
 	e.followLeader(state)
 	return nil
 }
@@ -362,6 +367,9 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 		if err := state.applyPage(page.entries); err != nil {
 			return nil, err
 		}
+		for _, entry := range page.entries {
+			e.Samples.recordKey(strings.TrimPrefix(string(entry.Key), keyPrefix), true)
+		}
 		// The gateway would drop its nodes if it had to wait for the records of a large fleet.
 		e.followLeader(state)
 		if isLastPage {
@@ -388,7 +396,7 @@ func (e *Election) loadPage(ctx context.Context, state *cache, events clientv3.W
 		if err := e.followReceivedEvents(ctx, state, events); err != nil {
 			return keyPage{}, err
 		}
-		page, err := readPage(ctx, e.client, cursor, state.revision, e.pageSize)
+		page, err := readPage(ctx, e.client, &e.Samples, cursor, state.revision, e.pageSize)
 		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) || clock.Sleep(ctx, retryDelay) != nil {
 			return page, err
 		}

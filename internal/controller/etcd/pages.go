@@ -21,9 +21,9 @@ type keyPage struct {
 // etcd visits every key of a range whatever the limit, so ranges up to the end of keyPrefix would take quadratic time.
 // A range has only the keys that share all but the last byte of its cursor, and a cursor is as short as its page allows.
 // A key is then visited at most about once per sibling of each of its prefixes.
-func readPage(ctx context.Context, client clientv3.KV, cursor string, revision, limit int64) (keyPage, error) {
+func readPage(ctx context.Context, client clientv3.KV, samples *KeySamples, cursor string, revision, limit int64) (keyPage, error) {
 	for {
-		end := clientv3.GetPrefixRangeEnd(keyPrefix + cursor[:max(len(cursor)-1, 0)])
+		end := samples.limitRange(cursor, clientv3.GetPrefixRangeEnd(keyPrefix+cursor[:max(len(cursor)-1, 0)]))
 		response, err := client.Get(ctx, keyPrefix+cursor, clientv3.WithRange(end), clientv3.WithRev(revision), clientv3.WithLimit(limit))
 		if err != nil {
 			return keyPage{}, err

@@ -18,8 +18,8 @@ import (
 // countingKV serves ranges of sorted keys, and counts the keys that etcd would visit.
 type countingKV struct {
 	clientv3.KV
-	keys                     []string
-	visitCount, requestCount int
+	keys                                    []string
+	visitCount, requestCount, maxRangeCount int
 }
 
 func (kv *countingKV) Get(_ context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
@@ -27,6 +27,7 @@ func (kv *countingKV) Get(_ context.Context, key string, options ...clientv3.OpO
 	first, _ := slices.BinarySearch(kv.keys, key)
 	end, _ := slices.BinarySearch(kv.keys, string(operation.RangeBytes()))
 	kv.visitCount, kv.requestCount = kv.visitCount+end-first, kv.requestCount+1
+	kv.maxRangeCount = max(kv.maxRangeCount, end-first)
 	count := min(end-first, int(operation.Limit()))
 	response := &clientv3.GetResponse{Header: &etcdserverpb.ResponseHeader{Revision: 7}, More: count < end-first}
 	for _, found := range kv.keys[first : first+count] {
@@ -57,10 +58,16 @@ func TestPagesHaveEachKeyOnce(t *testing.T) {
 		})
 		expected := kv.keys
 		kv.keys = slices.Concat([]string{keyPrefix[:len(keyPrefix)-1]}, expected, []string{clientv3.GetPrefixRangeEnd(keyPrefix)})
+		var samples KeySamples
+		for _, key := range expected {
+			if random.IntN(10) == 0 {
+				samples.keys.Insert(key[len(keyPrefix):] + "-"[:random.IntN(2)])
+			}
+		}
 		var keys []string
 		for page, isFirst := (keyPage{}), true; isFirst || page.nextCursor != ""; isFirst = false {
 			var err error
-			page, err = readPage(t.Context(), kv, page.nextCursor, page.revision, 2+random.Int64N(20))
+			page, err = readPage(t.Context(), kv, &samples, page.nextCursor, page.revision, 2+random.Int64N(20))
 			require.NoError(t, err)
 			for _, entry := range page.entries {
 				keys = append(keys, string(entry.Key))
@@ -80,7 +87,7 @@ func TestBackupVisitsEachKeyABoundedNumberOfTimes(t *testing.T) {
 	} {
 		kv, recordCount := newCountingKV(keyCount, buildKey), 0
 		for request := (&apiv1.ExportRecordsRequest{}); request != nil; {
-			page, err := ExportRecords(t.Context(), &clientv3.Client{KV: kv}, request)
+			page, err := ExportRecords(t.Context(), &clientv3.Client{KV: kv}, &KeySamples{}, request)
 			require.NoError(t, err)
 			recordCount += len(page.Records)
 			if request = (&apiv1.ExportRecordsRequest{Revision: page.Revision, NextKey: page.NextKey}); page.NextKey == "" {
@@ -92,4 +99,25 @@ func TestBackupVisitsEachKeyABoundedNumberOfTimes(t *testing.T) {
 		require.Less(t, kv.visitCount, 40*keyCount, name)
 		require.Less(t, kv.requestCount, 4*keyCount/exportPageSize, name)
 	}
+}
+
+func TestNoRangeOfABackupHasMostKeys(t *testing.T) {
+	const keyCount = 1_000_000
+	kv, samples := newCountingKV(keyCount, func(index int) string { return fmt.Sprintf("snapshot/nightly-vm-%07d", index) }), &KeySamples{}
+	for _, key := range kv.keys {
+		samples.recordKey(key[len(keyPrefix):], true)
+	}
+	recordCount := 0
+	for page, isFirst := (keyPage{}), true; isFirst || page.nextCursor != ""; isFirst = false {
+		var err error
+		page, err = readPage(t.Context(), kv, samples, page.nextCursor, page.revision, exportPageSize)
+		require.NoError(t, err)
+		recordCount += len(page.entries)
+	}
+	require.Equal(t, keyCount, recordCount)
+	require.Less(t, kv.maxRangeCount, keyCount/2) // The samples are random, and this fails once in 10^11 runs.
+	for _, key := range kv.keys {
+		samples.recordKey(key[len(keyPrefix):], false)
+	}
+	require.Zero(t, samples.keys.Len())
 }

@@ -92,6 +92,9 @@ func (t *Term) CommitLineage(ctx context.Context, lineage *record.Lineage, chang
 	t.leaderRevision, t.leaderValue = revision, value
 	t.election.setLeader(leadership)
 	t.election.recordWrites(changes)
+	for _, change := range changes {
+		t.election.Samples.recordKey(change.Key, change.Value != nil)
+	}
 	return nil
 }
 
