@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"drainless/internal/controller/core/attempts"
@@ -236,9 +237,10 @@ func (c *Core) advanceSource(v *vm, a *attempt) bool {
 		return source.IsConnected()
 	}
 	if !k.IsSent() {
-		canStart := !source.IsConnected() || hasCopy(report) && report.GrantNumber < a.GrantNumber
+		isObsolete := v.Stop != nil || a.stored.IsCancelRequested || slices.ContainsFunc(v.disks, func(d *disk) bool { return d.IsDeleted() })
+		canStart := !source.IsConnected() || hasCopy(report) && report.GrantNumber < a.GrantNumber && !isObsolete
 		if permit, err := v.grants.Authorize(grants.ForGrant); err != nil && !canStart {
-			// Restored records have an attempt that ended long ago. Its end must not wait for a grant.
+			// Restored records have an attempt that ended long ago, or that must not begin. Its end must not wait for a grant.
 			k.MarkSent()
 		} else if !c.waitForGrants(v, err) {
 			k.SendOnce(func() *nodepb.HostCommand {

@@ -163,3 +163,22 @@ func TestTombstoneOfAVMOutlastsLaterDeletions(t *testing.T) {
 	rotate()
 	require.Len(t, coretest.ListRecords[*record.Tombstone](c), 2)
 }
+
+func TestStopEndsARestoredAttemptWhoseDiskWasDeleted(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	created := c.CreateVM("vm", "host-0")
+	c.WaitForRedundancy()
+	scheduleCall(c, 0, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm"})
+	c.World.Schedule(0, func() { c.SetReachable(c.Hosts[0], false) }) // The source never gets the command.
+	c.Sleep(time.Second)
+	backup := c.TakeSnapshot()
+	require.Len(t, coretest.ListRecords[*record.Attempt](c), 1)
+	c.ConfirmRunningHostDown(c.Hosts[0])
+	coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", Force: true, DeleteDisks: true})
+	c.Sleep(time.Second)
+	c.RestoreEtcd(backup)
+	c.Sleep(10 * time.Second)
+	c.ReconnectHost(c.Hosts[0])
+	c.StopAndWait("vm")
+	c.RequireRunningHosts(created)
+}
