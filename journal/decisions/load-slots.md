@@ -33,3 +33,26 @@ Three alternating runs on 32 vCPUs, with real processes and stand-in guests. Eac
 | Seconds | 8.6, 8.0, 8.2 | 8.7, 8.3, 8.3 | 8.1, 7.6, 7.6 |
 
 With 3 Go processors and one destination, on 8 busy vCPUs, the drain took 5.5 and 8.1 s instead of 3.2 to 3.9. The machine's load rose between those runs, so the cost of 2 slots is not established.
+
+## Other shapes
+
+Commit 802a4790, which also has [the shared window](fan-in.md), on 32 vCPUs. The variants are in `scenarios/extra`, and have one run per commit.
+
+| Scenario | Over 200 ms: 49cfade5; new | Longest request, ms | Seconds |
+|---|---|---|---|
+| `many-to-few`, three runs; the first was disturbed | 0, 0, 0 | 60, 47, 52 | 9.5, 8.1, 8.6 |
+| `sixteen-to-one` | 9,059; 0 | 1,488; 23 | 6.7; 7.9 |
+| `twelve-to-four` | 718; 0 | 499; 102 | 5.7; 6.3 |
+
+## Open: the clients of Linux guests
+
+`four-to-one-linux` has not run: the guest's image did not build on the idle machine. A smaller copy with two TCG guests ran on 8 vCPUs of a machine with a load of 60 to 145.
+No disk request took 200 ms, but **the guests' clients still timed out**, and more often than before:
+
+| | Runs with a timeout | Longest client request, ms | Longest `stop` phase in the last four runs, ms |
+|---|---|---|---|
+| c6eaa330 | 1 of 5 | 199, 411, 162, 136, 138 | 46, 30, 7, 40 |
+| With the slots | 6 of 7 | 203, 177, 252, 245, 222, 293, 253 | 111, 6, 63, 149 |
+
+The long pauses are all in the source's `stop`, while `transfer` and `load` stay at or under 10 ms. That phase has TCG's comparison of the pages of later rounds, and by the code waits for no slot.
+A younger attempt's rounds are slower now, which may leave more pages to compare. That is a guess, and it does not explain the run with a `stop` of 6 ms. The next step is that scenario on idle CPUs.

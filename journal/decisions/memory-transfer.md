@@ -104,6 +104,9 @@ That suggests waits for a CPU on a machine that carries both ends of the copy, a
 
 The first run on cold memory had one pause of 35 ms, which is unexplained.
 
+With [slots for the destination's loads](load-slots.md), three runs took 5.1, 5.1 and 5.2 s with a stall p99 of 20, 15 and 16 ms, and a later, disturbed one 5.5 s with 15. They did not alternate with the release.
+**4 s and 12 ms are both missed.** The hosts, store nodes and guests used 120 to 125 CPU-seconds, which is 3.8 s of all 32 vCPUs, and the stalls need idle ones. Only less CPU time per byte can meet both.
+
 ## Convergence
 
 A faster link made `fast-dirty.yaml` worse: the guest now almost converges, so it was no longer throttled and took many long rounds.

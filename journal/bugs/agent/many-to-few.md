@@ -14,3 +14,5 @@
 **Cost.** The scenario takes as long as before. A source of 0.4.0 ignores its share of the link, so the second fix applies once the sources are upgraded.
 
 **Tests.** `loadslots_test.go` and `fanin_test.go` in `internal/agent/migration`, and `destination_test.go` in `internal/agent/pacer`.
+
+**Open.** The clients of migrating Linux guests [still time out on a saturated machine](../../decisions/load-slots.md#open-the-clients-of-linux-guests), and were not measured on an idle one.
