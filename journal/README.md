@@ -9,7 +9,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Cancelling a failed attempt ignored its retry](bugs/agent/cancel-ignores-open-retry.md)
 - [`migration cancel` succeeded for a VM that had moved or was lost](bugs/agent/cancel-of-abandoned-attempt-succeeds.md)
 - [A changed header left the replicas of a block different](bugs/agent/changed-header-on-replay.md)
-- [The memory channels add a round trip to the pause](bugs/agent/channels-add-round-trip-to-pause.md)
+- [The memory channels added a round trip to the pause](bugs/agent/channels-add-round-trip-to-pause.md)
 - [A panicked guest was paused in every attempt to an old host](bugs/agent/crashed-guest-cannot-move-to-old-host.md)
 - [A damaged record was reported as a restore of the controllers](bugs/agent/damaged-record-blocks-stop-and-restart.md)
 - [A damaged record and a silent VMM made the agent kill the only copy](bugs/agent/damaged-record-destroys-guest.md)
@@ -60,6 +60,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A second agent in another container made a VM run twice](bugs/agent/second-agent-in-container.md)
 - [Without ptrace, a SIGCONT before the kill of a frozen destination lost the VM](bugs/agent/sigcont-before-kill-without-ptrace.md)
 - [A SIGCONT before the kill of a frozen destination could lose the VM](bugs/agent/sigcont-before-kill.md)
+- [A slow store made a near destination seem too far away](bugs/agent/slow-echo-counts-as-round-trip.md)
 - [A stand-in that finished its shutdown under the next agent counted as lost](bugs/agent/stand-in-power-off-reported-as-lost.md)
 - [A running VM with a stopped disk verified no restarted replica](bugs/agent/stopped-device-blocks-migration.md)
 - [A truncated VM record read as an older state](bugs/agent/truncated-vm-record.md)
@@ -69,7 +70,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 
 ## bugs/controller
 
-- [An override apart from the peer leaves a stop token valid](bugs/controller/accepted-copy-leaves-stop-token-valid.md)
+- [An override apart from the peer left a stop token valid](bugs/controller/accepted-copy-leaves-stop-token-valid.md)
 - [An added controller can still exit once](bugs/controller/added-controller-asks-empty-peer.md)
 - [One of two added controllers exited](bugs/controller/added-controller-exits.md)
 - [`disk adopt` stranded a segment whose nodes were down](bugs/controller/adopt-with-nodes-down-strands-segment.md)
@@ -91,6 +92,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A controller's snapshot killed a running VM](bugs/controller/controller-snapshot-kills-running-vm.md)
 - [A controller that had once run alone stayed a second leader](bugs/controller/controller-with-own-etcd-second-leader.md)
 - [The current records refused nodes that outdated ones had admitted](bugs/controller/current-records-refuse-node.md)
+- [With a third of the store nodes dead, one step of the leader took 77 s](bugs/controller/dead-store-nodes-block-leader.md)
 - [After a restore, a timeout let `disk delete` remove a disk with a snapshot](bugs/controller/dead-store-timeout-allows-deletion.md)
 - [`vm delete --delete-disks` deleted a disk whose detachment was pending](bugs/controller/delete-disks-deletes-detaching-disk.md)
 - [After a restore, a disk could be deleted with its later snapshots](bugs/controller/delete-removes-unknown-snapshots.md)
@@ -105,6 +107,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [VMs that ended during a failover made every leader lose its term](bugs/controller/ended-vms-stop-every-leader.md)
 - [An etcd member accepted a wildcard certificate of a peer that it dialled](bugs/controller/etcd-dialer-accepts-wildcard.md)
 - [A full external etcd left no leader](bugs/controller/etcd-nospace-leaves-no-leader.md)
+- [A stall of etcd deposed the leader, and a few left a large fleet without one](bugs/controller/etcd-stall-deposes-leader.md)
 - [With an external etcd, a removed controller counted for ever](bugs/controller/external-etcd-keeps-retired-controller.md)
 - [With an external etcd, the loss of one machine closed the records](bugs/controller/external-etcd-machine-loss-closes-records.md)
 - [An outage of an external etcd delayed the leader long after its end](bugs/controller/external-etcd-outage-delays-leader.md)
@@ -118,6 +121,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Two foreign store nodes stop the API while the cluster's own have an earlier release](bugs/controller/foreign-stores-stop-the-api-during-upgrade.md)
 - [Two foreign store nodes stopped the API of intact records](bugs/controller/foreign-stores-stop-the-api.md)
 - [A restored controller trusted a voter that had forgotten its promise](bugs/controller/forgotten-promise-after-restore.md)
+- [A gateway's queue to the leader had no bound in bytes](bugs/controller/gateway-queue-ignores-bytes.md)
 - [A controller that was given up is not refused if all start together](bugs/controller/given-up-controller-joins-without-leader.md)
 - [Idle connections stopped a controller's API](bugs/controller/idle-connections-stop-api.md)
 - [An invalid new certificate ended etcd's quorum](bugs/controller/invalid-certificate-ends-etcd-quorum.md)
@@ -132,6 +136,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A large backup took quadratic time, and outlasted its revision](bugs/controller/large-backup-outlasts-compaction.md)
 - [One request left a record that made every leader lose its term](bugs/controller/large-options-stop-every-leader.md)
 - [A page of large VMs exceeded the size of a message](bugs/controller/large-page-exceeds-message.md)
+- [`wave plan` for all hosts, and the start of a large stage, blocked other calls for seconds](bugs/controller/large-wave-blocks-calls.md)
 - [A rolled-back majority elects a leader if the nodes are late](bugs/controller/late-nodes-hide-controller-rollback.md)
 - [The restore of a later backup refused a running copy for good](bugs/controller/later-backup-refuses-running-copy.md)
 - [A second request overwrote a pending stop](bugs/controller/later-request-overwrites-stop.md)
@@ -147,9 +152,10 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An old leader ignored the options of a new command](bugs/controller/old-leader-accepts-new-options.md)
 - [An earlier leader would call the source of a superseded attempt safe](bugs/controller/old-leader-ignores-unfenced-source.md)
 - [A completed restore hid a later loss of a VM](bugs/controller/old-restore-hides-lost-vms.md)
+- [After a power cut, single steps of the leader grew with the number of VMs](bugs/controller/one-event-wakes-every-vm.md)
 - [A restart beside a dead machine left no leader and stalled every disk](bugs/controller/one-restart-beside-dead-machine-stalls-disks.md)
 - [Hosts that share too little CPU time reconnect without end](bugs/controller/overloaded-hosts-reconnect-forever.md)
-- [Clones have no concurrency limit](bugs/controller/parallel-clones-stall-store.md)
+- [Clones had no concurrency limit](bugs/controller/parallel-clones-stall-store.md)
 - [A start waited for an import that it prevented](bugs/controller/pending-start-blocks-import.md)
 - [After a power cut and a confirmation, the disks of lost VMs saturated the leader](bugs/controller/power-cut-and-confirmation-saturate-leader.md)
 - [A backup from before an upgrade turned off the holder check](bugs/controller/pre-upgrade-backup-skips-holder-check.md)
@@ -186,6 +192,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [After a restore, a snapshot or an export lacked the end of a grown disk](bugs/controller/restore-truncates-new-snapshot.md)
 - [A restore that lacked about 4,000 revocations stopped every leader](bugs/controller/restore-with-many-revocations-stops-leaders.md)
 - [After a restore, about 4,000 snapshots stopped every leader](bugs/controller/restore-with-many-snapshots-stops-leaders.md)
+- [A restored attempt whose disk was deleted blocked a stop for good](bugs/controller/restored-attempt-blocks-stop.md)
 - [A restored open attempt kept a superseded copy running](bugs/controller/restored-attempt-keeps-superseded-copy.md)
 - [After a restore, a pending `vm delete --delete-disks` refused the advised remedy](bugs/controller/restored-deletion-blocks-its-remedy.md)
 - [A restored snapshot or clone of a deleted disk crashed every leader](bugs/controller/restored-snapshot-crashes-every-leader.md)
@@ -194,7 +201,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A stop never ended after a restore](bugs/controller/restored-stop-never-ends.md)
 - [A later backup erased a disk that an earlier one had revived](bugs/controller/restored-tombstone-deletes-revived-disk.md)
 - [A restored tombstone killed a VM that earlier records had started again](bugs/controller/restored-tombstone-kills-running-vm.md)
-- [A restored VM boots on a disk that a store node has deleted (open)](bugs/controller/restored-vm-boots-on-a-deleted-disk.md)
+- [A restored VM booted on a disk that two store nodes had deleted](bugs/controller/restored-vm-boots-on-a-deleted-disk.md)
 - [The deletion of a restored UEFI VM deleted a disk that another VM used](bugs/controller/restored-vm-deletes-used-variables-disk.md)
 - [A controller that resumed from a pause let a rolled-back one vote](bugs/controller/resumed-controller-admits-rollback.md)
 - ["Safe to reboot" cost the quorum after a reduction of the controllers](bugs/controller/retired-controllers-still-vote.md)
@@ -221,12 +228,12 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Two more stops of an auto-restart VM were confirmed without a mark](bugs/controller/stop-confirmed-without-mark.md)
 - [After a restore, a stop was confirmed by discarded replicas](bugs/controller/stop-marks-discarded-replicas.md)
 - [A stop returned before the replicas' positions were known](bugs/controller/stop-returns-before-final-positions.md)
-- [After a false `host confirm-down`, a disk leaves a stopped VM without a fence](bugs/controller/stopped-detach-is-not-fenced.md)
+- [After a false `host confirm-down`, a disk left a stopped VM without a fence](bugs/controller/stopped-detach-is-not-fenced.md)
 - [Store nodes refused the real leader after a stray controller](bugs/controller/store-refuses-leader-after-stray-controller.md)
 - [A superseded boot was migrated after a restore](bugs/controller/superseded-boot-migrates-after-restore.md)
 - [A superseded migration reported that the VM did not move](bugs/controller/superseded-move-reports-no-move.md)
 - [Full UEFI variable stores made every leader lose its term](bugs/controller/uefi-variables-stop-every-leader.md)
-- [A copy that has lost its second disk blocks a start (open)](bugs/controller/unadoptable-copy-blocks-start.md)
+- [A copy that had lost its second disk blocked a start](bugs/controller/unadoptable-copy-blocks-start.md)
 - [Three fields of the records had no size limit](bugs/controller/unbounded-fields-stop-every-leader.md)
 - [An unfinished election under a joint configuration kept a VM from starting](bugs/controller/unfinished-election-blocks-survey.md)
 - [A guest's power-off was shown as stopped before a disk had its mark](bugs/controller/unmarked-power-off-shows-stopped.md)
@@ -234,6 +241,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A command that reached only followers never ended](bugs/controller/unreachable-leader-hangs-command.md)
 - [A clone that had not started was adopted as a complete disk of zeros](bugs/controller/unstarted-clone-is-adopted-as-complete.md)
 - [A wiped controller answered from its records after an upgrade of its store nodes](bugs/controller/upgraded-stores-end-refusal-of-empty-records.md)
+- [A deleted VM kept running once later deletions had evicted its tombstone](bugs/controller/vm-tombstone-is-evicted.md)
 - [Two detachments left a VM without a disk, and `vm attach` crashed the leader](bugs/controller/vm-without-disks-crashes-leader.md)
 - [A controller that waited for etcd's quorum hid a peer's rollback](bugs/controller/waiting-controller-hides-rollback.md)
 - [The warmup ended before the nodes had left a frozen controller](bugs/controller/warmup-ends-before-nodes-return.md)
@@ -300,15 +308,20 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A migration of a stopped guest crashed QEMU 11.1 after a restart of the agent](bugs/libvirt/migration-after-agent-restart-crashes-qemu.md)
 - [Twenty parallel migrations deadlocked with the agent](bugs/libvirt/parallel-migrations-starve-libvirtd.md)
 - [libvirt started a domain without drainless disks on a host that was reported safe](bugs/libvirt/plain-domain-starts-on-safe-host.md)
+- [A power loss in a boot outdated an image, although no guest had run](bugs/libvirt/power-loss-in-boot-outdates-image.md)
 - [Any process of QEMU's group was served on a domain's disk socket](bugs/libvirt/qemu-group-reaches-disk-socket.md)
 - [A reboot lost a save that no controller had heard of](bugs/libvirt/reboot-loses-unreported-save.md)
+- [An older image with the latest id ran if its rings had no checksum](bugs/libvirt/relabeled-image-without-checksum.md)
 - [A relabeled older image ran if the agent was replaced while it was restored as paused](bugs/libvirt/relabeled-paused-image-outlasts-reload.md)
+- [The monitor could resume a released source whose guest had no started disk](bugs/libvirt/released-source-without-started-disk.md)
 - [A reload of the agent during a save crashed QEMU 11.1](bugs/libvirt/reload-during-save-crashes-qemu.md)
 - [A confirmation of the records stranded every saved domain](bugs/libvirt/restore-strands-saved-domain.md)
+- [A restore of the controllers outdated an image after two snapshots](bugs/libvirt/restored-records-lack-snapshots-of-saved-domain.md)
 - [A resume without the lease ran a released source beside its destination](bugs/libvirt/resume-without-lease-runs-two-copies.md)
 - [The controller dropped the image of a domain whose arrival it had not recorded](bugs/libvirt/save-after-unreported-migration-is-refused.md)
 - [A restored guest was killed if it started a disk before libvirt had finished the restore](bugs/libvirt/save-during-driver-start-is-refused.md)
-- [A save with the persistent XML cannot be restored (open)](bugs/libvirt/save-with-xml-drops-image-id.md)
+- [A save crashes QEMU 11.1 while a paused domain's disk is disconnected (partly open)](bugs/libvirt/save-in-paused-reconnect.md)
+- [A save with the persistent XML could not be restored](bugs/libvirt/save-with-xml-drops-image-id.md)
 - [A snapshot of a suspended domain failed](bugs/libvirt/snapshot-of-suspended-domain-fails.md)
 - [An older image with the latest XML ran if its guest had just woken from a suspend](bugs/libvirt/suspended-older-image-runs-on-newer-disks.md)
 - [A domain that needed more than `--max-throttle` copied its memory for an hour](bugs/libvirt/unconverging-domain-is-never-refused.md)
@@ -336,7 +349,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An agent's crash lost console output](bugs/qemu/agent-restart-loses-console-output.md)
 - [`vm attach` ignored the descriptor limits, and the new disk hung](bugs/qemu/attach-beyond-descriptor-limit-hangs-disk.md)
 - [A disk that was hot-plugged on QEMU 10.0.13 kept its VM from moving to 11.1](bugs/qemu/attached-disk-cannot-leave-qemu-10-0.md)
-- [Disks from `vm attach` lengthen the pause more than those from `vm create`](bugs/qemu/attached-disks-long-pause.md)
+- [Disks from `vm attach` lengthened the pause more than those from `vm create`](bugs/qemu/attached-disks-long-pause.md)
 - [A cancelled migration made a UEFI guest's next variable abort QEMU 7.2](bugs/qemu/cancel-leaves-uefi-flash-inactive.md)
 - [`vm console --follow` replaced valid characters](bugs/qemu/console-follow-corrupts-utf8.md)
 - [`vm console --follow` could skip the beginning of a new boot's output](bugs/qemu/console-follow-skips-new-boot.md)
@@ -356,7 +369,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A Linux guest with 16 disks pauses for 170 ms or more](bugs/qemu/many-disks-long-pause.md)
 - [A pause of 5 s was reported as 0.56 s](bugs/qemu/many-queues-long-pause.md)
 - [A drain paused a guest with 256 queues again and again](bugs/qemu/many-vcpus-drain-never-ends.md)
-- [With 16 multifd channels, QEMU can stop a guest with its whole hot set unsent](bugs/qemu/multifd-channels-put-hot-set-in-pause.md)
+- [With 16 multifd channels, QEMU could stop a guest with its whole hot set unsent](bugs/qemu/multifd-channels-put-hot-set-in-pause.md)
 - [A guest with a NIC that booted on QEMU 10.0.13 was paused in each failed move to 11.1](bugs/qemu/nic-guest-cannot-leave-qemu-10-0.md)
 - [QEMU 7.2 exits when its agent restarts in quick succession](bugs/qemu/old-qemu-exits-in-rapid-agent-restarts.md)
 - [A TCG guest that leaves a host of an earlier release can lose a write](bugs/qemu/old-source-misses-tcg-writes.md)
@@ -411,7 +424,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`pki revoke` revoked nothing if the issuer's clock was ahead](bugs/security/revocation-depends-on-issuer-clock.md)
 - [`pki revoke` of a mistyped node succeeded](bugs/security/revocation-of-mistyped-node-succeeds.md)
 - [A revoked operator could confirm restored records](bugs/security/revoked-operator-confirms-restore.md)
-- [A revoked operator can confirm rolled-back records while no store node runs](bugs/security/revoked-operator-confirms-rolled-back-records.md)
+- [A revoked operator could confirm rolled-back records while no store node ran](bugs/security/revoked-operator-confirms-rolled-back-records.md)
 - [A revoked serial number excluded a host of the next CA](bugs/security/revoked-serial-excludes-host-of-new-ca.md)
 - [Many revocations by serial number made a restore undo later ones](bugs/security/serial-revocations-do-not-survive-restore.md)
 - [A cluster without a disk or VM kept its revocations from the nodes](bugs/security/unused-cluster-keeps-revocations-from-nodes.md)
@@ -423,7 +436,9 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Without a spare node, `store abandon` did not end the wait for a damaged block](bugs/store/abandon-without-spare-keeps-waiting.md)
 - [Moves that waited for an absent host stopped the rebuilds of other disks](bugs/store/blocked-moves-stop-other-rebuilds.md)
 - [Store nodes on btrfs exited at half of their capacity](bugs/store/btrfs-enospc-crash-loop.md)
+- [Links that are 80% used recover late from a store node's restart or freeze](bugs/store/busy-links-recover-late.md)
 - [A node that had missed a discard and new writes filled up in its catch-up](bugs/store/catch-up-fills-node-before-discards.md)
+- [The periodic catch-up keeps a slow store node slow](bugs/store/catch-up-keeps-slow-node-slow.md)
 - [A clone of a snapshot from before a discard filled the store](bugs/store/clone-of-trimmed-disk-fills-store.md)
 - [With closed records, `cluster status` reported no degraded segment](bugs/store/closed-status-reports-healthy-disks.md)
 - [A replaced voter was forgotten while it was a connected learner](bugs/store/connected-learner-forgets-former-voter.md)
@@ -431,7 +446,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [After `disk recover` from a survivor with a lost commit, that commit's blocks read as zeros](bugs/store/damaged-survivor-reads-zeros.md)
 - [A store node exited at its descriptor limit](bugs/store/descriptor-limit-crashes-node.md)
 - [A discarded copy dropped its store positions](bugs/store/discarded-copy-drops-positions.md)
-- [Discards of single blocks take 6 GiB of index per TiB](bugs/store/discards-grow-memory.md)
+- [Discards of single blocks took 6 GiB of index per TiB](bugs/store/discards-grow-memory.md)
 - [Small discards filled the nodes](bugs/store/discards-stop-overwrites.md)
 - [A drain or `store maintenance` released the target of a proposed move](bugs/store/drain-misses-proposed-move.md)
 - [A dropped election kept a segment from being rebalanced](bugs/store/dropped-election-blocks-rebalance.md)
@@ -451,6 +466,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [After a power loss, full store nodes gave no replica away](bugs/store/full-unverified-replicas-serve-no-copy.md)
 - [Full voters were not replaced while a cold start waited for them](bugs/store/full-voters-are-never-replaced.md)
 - [A grown disk filled three store nodes and stalled beside empty ones](bugs/store/grown-disk-stalls-beside-empty-nodes.md)
+- [A burst of new connections delayed every request of a store node](bugs/store/handshake-burst-delays-requests.md)
 - [A drain left large reads at 5 s for good](bugs/store/hedged-reads-collapse-after-drain.md)
 - [`HELD` did not count discarded blocks until the segment's next write](bugs/store/held-ignores-discard.md)
 - [Later reads hid a hung one, and maintenance had no timer](bugs/store/hung-read-is-hidden.md)
@@ -482,7 +498,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A rebuild waited for an old agent without saying so](bugs/store/old-agent-with-stopped-disk-blocks-rebuild.md)
 - [The wait for a former replica of release 1396873 named no remedy that worked](bugs/store/old-former-replica-blocks-removal.md)
 - [A stopped disk waited for one absent node after 64 restarts of another](bugs/store/old-stopped-disk-waits-for-one-node.md)
-- [Four faults of the store after a restore remain open](bugs/store/open-faults-after-a-restore.md)
+- [Three faults of the store after a restore remain open](bugs/store/open-faults-after-a-restore.md)
 - [An accepted `disk import --overwrite` overwrote a part of the disk and then failed at 80%](bugs/store/overwrite-import-stops-at-bulk-limit.md)
 - [Unaligned zero ranges behind a waiting replay filled the store nodes](bugs/store/partial-zeroes-bypass-replay-bound.md)
 - [Positions lost by order or merge, and an interrupted import](bugs/store/positions-lost-by-order-or-merge.md)
@@ -510,6 +526,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A restart made a node forget its missing log files](bugs/store/restart-forgets-missing-blocks.md)
 - [Failed starts erased the evidence of a rollback](bugs/store/restart-loop-hides-rollback.md)
 - [`disk restore` ignored the size of the overlays](bugs/store/restore-of-overlay-fills-store.md)
+- [Restored records confirmed the boot of a source that had forgotten a move](bugs/store/restored-controller-confirms-forgetful-source.md)
 - [A start that found a lost commit and resumed a checkpoint let the next start reuse a live file](bugs/store/resumed-checkpoint-frees-live-file.md)
 - [A rolled-back node voted after one second](bugs/store/rolled-back-node-votes.md)
 - [A scan could leave a shared page without an owner](bugs/store/scan-skips-shared-page.md)
@@ -575,7 +592,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A failover hid a lost VM from its wave](bugs/waves/failover-hides-lost-vm.md)
 - [A failover made a healthy patched host a suspect](bugs/waves/failover-makes-healthy-host-suspect.md)
 - [A failover to an earlier release dropped a wave's guards](bugs/waves/failover-to-old-leader-drops-wave-guards.md)
-- [`host confirm-down` accepts a host whose agent is silent (open)](bugs/waves/frozen-host-is-confirmed-down.md)
+- [`host confirm-down` accepts a host whose agent is silent (fixed for a frozen one)](bugs/waves/frozen-host-is-confirmed-down.md)
 - [A group's budget overflowed the leader's stack](bugs/waves/group-budget-overflows-leader-stack.md)
 - [A halted wave finished by itself, and exited with 0](bugs/waves/halted-wave-exits-with-zero.md)
 - [The patch timeout killed a hook of a paused wave that had also halted](bugs/waves/halted-wave-kills-hook.md)
@@ -682,6 +699,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A log with checkpoints inside it](decisions/engine-log.md)
 - [The role of an etcd peer](decisions/etcd-trust-anchor.md)
 - [Sharing queues among disks](decisions/fairness.md)
+- [The sources of a destination divide one window](decisions/fan-in.md)
 - [A host must prove the position that it remembers](decisions/forged-rollback-evidence.md)
 - [Frame forwarding](decisions/frame-forwarding.md)
 - [A VMM that does not answer](decisions/frozen-vmm.md)
@@ -690,6 +708,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Console input, UEFI variables and cloud-init data](decisions/guest-console.md)
 - [The stand-in's share of the pause](decisions/guest-pause-path.md)
 - [What the stand-in keeps, and where](decisions/guest-state.md)
+- [The CPU time of a handoff](decisions/handoff-cpu-time.md)
 - [The model of the handoff, and the hole that it found](decisions/handoff-model.md)
 - [The handoff's messages and records](decisions/handoff-protocol.md)
 - [Checking 100 million requests](decisions/history-checker.md)
@@ -700,8 +719,10 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [CPU time and throughput of the I/O path](decisions/io-path.md)
 - [Linux under KVM, in emulated hosts](decisions/kvm-test-hosts.md)
 - [A corrupt last commit is not a torn one](decisions/last-commit.md)
+- [How the last pages are ordered](decisions/last-pages.md)
 - [VMs that libvirt owns](decisions/libvirt.md)
 - [Selecting a link's version](decisions/link-negotiation.md)
+- [Slots for a destination's loads](decisions/load-slots.md)
 - [Leaving nothing running](decisions/localcluster.md)
 - [Damaged metadata in the log](decisions/log-damage.md)
 - [Lost packets that cost 200 ms](decisions/lost-packets.md)
@@ -714,6 +735,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Notices before a move](decisions/notices.md)
 - [One agent for the daemon and the simulation](decisions/one-agent.md)
 - [Overlap order and sub-block writes](decisions/overlap-order.md)
+- [Overloads that outlast their cause](decisions/overload-recovery.md)
 - [One pacer per host](decisions/pacer.md)
 - [An index in pages on the disk](decisions/paged-index.md)
 - [A panic ends the term, and not the process](decisions/panic-ends-the-term.md)
@@ -742,6 +764,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The retired member as a source of a rebuild](decisions/retired-source.md)
 - [Revoking certificates](decisions/revocation.md)
 - [The disks' fences decide whether a saved image is current](decisions/saved-image-fences.md)
+- [A stamp in the guest's memory identifies a saved image](decisions/saved-image-stamp.md)
 - [Sessions for stopped disks, and a reserve for recovery](decisions/sessions-and-recovery-reserve.md)
 - [Shared replica groups, copysets and rebalancing](decisions/shared-groups.md)
 - [Simulating changes of membership](decisions/simulated-membership.md)
@@ -777,6 +800,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A wave widens in stages](decisions/wave-stages.md)
 - [Witnessed records](decisions/witnessed-records.md)
 - [The order of a host's work in a storm](decisions/work-order.md)
+- [Repeating refused writes](decisions/write-retries.md)
 
 ## details
 
