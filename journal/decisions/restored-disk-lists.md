@@ -25,3 +25,13 @@ Some disk must know every host of a VM, including hosts that the backup lacks.
 `TestRandomCallsAndRestores` has a case for each mutating method, and another test fails if one is missing. Calls overlap, and are polled only when notified. It takes backups at any step, restores one or two of them in any order, delays hosts and store nodes, and confirms hosts down, sometimes wrongly. It asserts that no running guest's disk is fenced or deleted, that no guest is killed without an order or runs twice, that snapshots have their size, that the records converge to the copies, and that no call waits at the end.
 
 It does not lose a store node's data, so `RecoverDisk` only plans, and `ConfirmStoreEmpty` and `AbandonStore` meet healthy nodes. It has no libvirt VMs.
+
+These runs used new seeds, each on the code of its time. A seed takes about 0.13 s of CPU time.
+
+| First seed | Seeds | Code | Failures |
+|---|---|---|---|
+| 1,000,000 | 7,000 | c6eaa330 | Two, both of the harness. The simulated store forgot a dropped replica's version, and the final check allowed no VM that an unresolvable migration had paused. |
+| 1,007,000 | 10,000 | ad7fd9cc | None |
+| 2,000,000 | 3,000 | 00dfc4a4 | None |
+| 3,000,000 | 8,000 | fa522434 | One: [a restored attempt blocked a stop](../bugs/controller/restored-attempt-blocks-stop.md) |
+| 4,000,000 | 6,500 | The fix of that | None |
