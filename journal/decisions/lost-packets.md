@@ -51,3 +51,19 @@ Those links now use Reno ([pacer.md](pacer.md)), so the cases were repeated, wit
 
 Side by side on 4 idle cores each, 32 VMs moved for 45 s at 1% loss on every link. With BBR 151 of 80,532 requests took over 200 ms, and with Reno 257 of 79,319; the longest took 326 and 508. That is one pair,
 on vCPUs of unequal speed. So some requests still pass 200 ms under waves and loss together, with either algorithm, and their cause was not traced.
+
+## With a control
+
+The runs above had no run without loss beside them. These have 32 VMs on 4 hosts and 3 store nodes, all on 4 CPUs, first without and then with repeated waves.
+They are single runs. The counts are requests over 200 ms, and the longest is in milliseconds.
+
+| Build | Load average | IOPS per VM | Loss | Without a wave | In waves | Longest in waves |
+|---|---|---|---|---|---|---|
+| c6eaa330 | About 5 at the start | 50 | 1% | 0 of 31,782 | 0 of 66,578, with 341 pauses | 62 |
+| With [the budget for repetitions](write-retries.md) | 80 | 50 | 1% | 0 of 9,443 | 0 of 39,002, with 83 pauses | 40 |
+| | 146 | 200 | 1% | 0 of 95,353 | 1,659 of 321,826 | 485 |
+| | 60 | 200 | 1% | 43 of 38,248 | 18 of 177,773 | 244 |
+| | 65 | 200 | None | 0 of 38,172 | 46 of 168,597 | 301 |
+
+At the rate of the earlier pair, no request was slow. At four times that rate, the slow ones came in bursts on 7 to 10 VMs at once, mostly reads, seconds away from those VMs' own pauses.
+Such bursts also came without any loss or retransmission timeout, so the shared CPUs explain at least some. Whether loss adds any at that rate needs idle CPUs, and is still unknown.

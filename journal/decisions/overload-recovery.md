@@ -54,6 +54,9 @@ Only a redundant first request is faster. The chosen design also has 5.4% of the
 `brownout` (4 rounds) has a request p99 of 147.5 ms instead of 145.5, since a read waits for two given members instead of the faster two of three. A third run, for which the hypervisor
 withheld CPU time, had 162.
 
+`storm-large-disks` keeps its figures. In five runs, the pause p99 was 23 to 34 ms and the request p99 24 to 30, against 25 to 33 and 21 to 37 in four of b97f67b9, with no request over 200 ms.
+The benchmark rejected one more run of this build and two of b97f67b9, which had 19,000 to 36,000 such requests while the hypervisor withheld CPU time.
+
 ## What stands in the way
 
 Redundancy is safe only if the latency is not a queue, and a host cannot see that. These signals were judged on paper:

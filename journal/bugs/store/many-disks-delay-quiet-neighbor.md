@@ -13,7 +13,10 @@ A second cause showed only on real processes. A bulk connection that the node ha
 | Build | Mean of the commit log beside the busy VM, and on another host |
 |---|---|
 | Only the pool | 892 and 39 ms |
-| The pool and the budget | 70 and 58 ms |
+| The pool and the budget | 70 and 58 ms; 170 and 57 ms |
+| Those, and the 128 KiB also while a disk has up to 512 KiB of bulk requests | 62 and 38 ms |
+
+In the last run, 5% of that log's requests still took over 200 ms, and none of the other's. That was not traced. Two more runs had over 700 ms for both logs, on a busy shared machine.
 
 The budget was not run alone. An equal division of 3 MiB among the busy disks was rejected on paper: the first disks of a burst take large shares before the others count, 7.6 MiB for 16 disks.
 
