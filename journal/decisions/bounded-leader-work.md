@@ -15,8 +15,5 @@ A VM's poll has its own alarm, so a late poll delays none of its deadlines.
 
 ## The limit of snapshots
 
-The leader keeps an entry for each snapshot on each replica, so its memory follows the segments of the snapshots' disks, and etcd's size follows their number.
-The limits, 4,000,000 segments and 1,000,000 snapshots, are about the largest that were run: 480,000 snapshots with 3,840,000 segments, and 1,728,000 with one segment each.
-Both had 32 snapshots per disk, real controllers and simulated nodes. Fewer snapshots on more disks cost more per entry, and were not measured.
-
-That is less than one snapshot of each VM in a fleet of 40,000 hosts with 8 segments per VM. Seven per VM would need digests of the lists in place of the lists, and sizes on request.
+The first limits, 4,000,000 segments and 1,000,000 snapshots, were less than one snapshot of each VM at 40,000 hosts.
+[Seven per VM](snapshot-capacity.md) needed no digests after all.

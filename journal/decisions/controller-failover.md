@@ -32,7 +32,7 @@ Single runs on a shared, fully loaded 32-core machine, with simulated hosts.
 | 600,000 VMs: indexing the cache | 2.2 s (2.9 s at a load average of 340) |
 | 600,000 VMs: all Hellos | 1.6 s |
 
-The guess was that indexing would take 0.5 s. A third of it is cache misses in map probes. With 1.5 s of detection and 1 s for half the Hellos, the full fleet comes to about 5 s by arithmetic, with no margin, and it has not been run over sockets. The next steps are to build the disk and VM indexes in parallel, or to keep them current on the followers. Meanwhile the leader renews its term during the indexing, and the nodes' timeouts start after it.
+The guess was that indexing would take 0.5 s. A third of it is cache misses in map probes. With 1.5 s of detection and 1 s for half the Hellos, the full fleet comes to about 5 s by arithmetic, with no margin, and it has not been run over sockets. The next steps are to build the disk and VM indexes in parallel, or to keep them current on the followers. [The followers now keep them](follower-indexes.md). The leader renews its term during the indexing, and the nodes' timeouts start after it.
 
 ## A controller that lost its disk
 
