@@ -107,11 +107,11 @@ func (e storageEnvironment) Send(session uint64, storeCommand *nodepb.StoreComma
 
 func (e storageEnvironment) NotifyDisk(diskID uint64, hasNewConfiguration bool) {
 	applyDiskChange(e.c, e.c.disks[diskID], hasNewConfiguration)
-	if v := e.c.disks[diskID].vm; v != nil && (hasNewConfiguration || v.Start != nil) {
-		if hasNewConfiguration {
-			v.configurationUnixNs = e.c.clock.Now().UnixNano()
-		}
+	if v := e.c.disks[diskID].vm; v != nil && hasNewConfiguration {
+		v.configurationUnixNs = e.c.clock.Now().UnixNano()
 		e.c.vmQueue.Push(v)
+	} else if v != nil && v.Start != nil {
+		e.c.queueVMSoon(v) // One store node has the disks of thousands.
 	}
 }
 

@@ -21,8 +21,12 @@ func (c *Core) schedulePoll(v *vm, interval time.Duration) {
 func (c *Core) queueVMSoon(v *vm) {
 	if c.vmQueue.GetLength() < maxQueuedVMCount {
 		c.vmQueue.Push(v)
-	} else {
-		c.postponedVMs.Append(func() { c.vmQueue.Push(v) })
+	} else if !v.isPostponed {
+		v.isPostponed = true
+		c.postponedVMs.Append(func() {
+			v.isPostponed = false
+			c.vmQueue.Push(v)
+		})
 	}
 }
 

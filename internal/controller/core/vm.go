@@ -46,6 +46,8 @@ type vm struct {
 	// state follows from the records. shownState also has the condition of a running guest.
 	state, shownState apiv1.VmState
 	isDeleted         bool
+	// isPostponed is set while it is in Core.postponedVMs.
+	isPostponed bool
 	// stopsHeldCopies is an operator's order for a placeholder.
 	stopsHeldCopies bool
 	// isUnknown marks a placeholder in Core.unknownVMs.

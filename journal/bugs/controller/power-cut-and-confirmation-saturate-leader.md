@@ -8,10 +8,16 @@
 
 With only that, the nodes connected in 9 s, but only 9,069 of 30,000 VMs ran after 100 s on a busy machine. A survey therefore no longer verifies the signature of a configuration that equals the record. That was a wrong guess at the bottleneck: the nodes connected in 4 s, and 9,974 VMs ran.
 
-**Still open.** The starts proceed steadily, at 100 to 280 per second on a busy machine. In one run on an idle one, all 30,000 VMs ran after 100 s, which is just the tester's limit. Without a restore the tester had 26 s on an idle machine. In one profile of 3 s with 6,000 VMs, two thirds of the core's time went to signing the configurations of starts. Whether starts are repeated, or the surveys' round trips limit the rate, is not known.
+The starts then proceeded at about 300 per second. The guess from one profile was the signatures, but they were a quarter of the core's time. The rest was surveys:
 
-**Cost.** A poll comes later: after 10 s with 60,000 waiting disks, and after 3 minutes with 1.2 million. A command does not wait for a disk's poll.
+- **Each replica's token was decoded from JSON,** 36 per survey of a VM. It is now compared with the record's encoding, once per segment. That alone left the tester's script at 300 per second, on five CPUs that the simulator also filled.
+- **A VM with two disks had five surveys.** A first survey only names the holders, which must have answered before the second begins, and the other disk needs that result before its last. The record already names the last owner, so the first survey counts if it finds no other holder, and the other disks wait for it.
+- **Early surveys ran before their holders' Hellos,** and had to be repeated. They now wait while a gateway defers any.
+
+**What stands in the way.** A start signs 14 tokens under the leader's lock, which is 0.7 ms, or 7 minutes for 600,000 VMs. That is 30% of the core's time now. Signing outside the lock was not tried.
+
+**Cost.** A poll comes later: after 10 to 20 s with 60,000 waiting disks, and after 3 to 6 minutes with 1.2 million. A command does not wait for a disk's poll.
 
 The tester's script needs `--unknown` for its `vm start-lost --all`, since the VMs are now `unknown` after a confirmation.
 
-**Tests.** `TestPollsOfLostVMsDoNotGrowWithTheirNumber`, `TestOpenSurveysDoNotGrowWithTheFleet`, `TestSurveysVerifyNoSignatureOfARecordedConfiguration` and `TestPollsShareAQuotaFairly`.
+**Tests.** `TestPollsOfLostVMsDoNotGrowWithTheirNumber`, `TestOpenSurveysDoNotGrowWithTheFleet`, `TestSurveysVerifyNoSignatureOfARecordedConfiguration`, `TestEachDiskOfALostVMIsSurveyedOnce`, `TestSurveyIsRepeatedIfItsHolderAnswersLater` and `TestPollsShareAQuotaFairly`.

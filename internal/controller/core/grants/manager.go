@@ -88,8 +88,13 @@ func (m *Manager) Configure(config Config) {
 	m.earlySurveyLimit = rate.NewLimiter(earlySurveysPerSecond, earlySurveyBurst)
 }
 
-// Start begins the timeouts of the imports and exports that an earlier leader has granted.
-func (m *Manager) Start() { m.startTime = m.config.Clock.Now() }
+// Start begins the timeouts of the imports and exports that an earlier leader has granted, and postpones the early surveys of a large fleet.
+func (m *Manager) Start() {
+	m.startTime = m.config.Clock.Now()
+	for _, l := range m.queue.TakeExcess(earlySurveyBurst) {
+		l.postponeEarlySurvey()
+	}
+}
 
 // ReconcileNext reconciles one queued ledger, and reports whether there was one.
 func (m *Manager) ReconcileNext() bool {

@@ -180,15 +180,19 @@ func (m *Manager) canTryEarlySurvey() bool {
 	return m.surveyedSegmentCount < maxEarlySegmentCount && !m.config.Storage.MayHaveDeferredHellos() && m.earlySurveyLimit.TokensAt(m.config.Clock.Now()) >= 1
 }
 
+func (l *Ledger) postponeEarlySurvey() {
+	if !l.isPostponed {
+		l.isPostponed, l.manager.postponedLedgers = true, append(l.manager.postponedLedgers, l)
+	}
+}
+
 func (l *Ledger) reconcile() {
 	if l.isRemoved {
 		return
 	}
 	hasNewSurvey := l.lastSurvey != nil && l.lastSurvey.endTime.Equal(l.config.Clock.Now())
 	if m := l.manager; l.needsEarlySurvey() && !hasNewSurvey && (!m.canTryEarlySurvey() || !m.earlySurveyLimit.AllowN(l.config.Clock.Now(), 1)) {
-		if !l.isPostponed {
-			l.isPostponed, m.postponedLedgers = true, append(m.postponedLedgers, l)
-		}
+		l.postponeEarlySurvey()
 		return
 	}
 	// The result of a survey could expire before a wave moves the VM.
