@@ -55,4 +55,8 @@ No disk request took 200 ms, but **the guests' clients still timed out**, and mo
 | With the slots | 6 of 7 | 203, 177, 252, 245, 222, 293, 253 | 111, 6, 63, 149 |
 
 The long pauses are all in the source's `stop`, while `transfer` and `load` stay at or under 10 ms. That phase has TCG's comparison of the pages of later rounds, and by the code waits for no slot.
-A younger attempt's rounds are slower now, which may leave more pages to compare. That is a guess, and it does not explain the run with a `stop` of 6 ms. The next step is that scenario on idle CPUs.
+A younger attempt's rounds are slower now, which may leave more pages to compare. That is a guess, and it does not explain the run with a `stop` of 6 ms.
+
+One commit with and without the bound, alternating, had timeouts in 5 of 6 runs against 2 of 6, so **the slots contribute**. A channel now ranks as a stream for 4 MiB after each
+acknowledgement, which covers QEMU's last batches. Six later runs, not alternating, then had one timeout, with longest requests of 117 to 218 ms.
+Five of them still had a pause of 82 to 101 ms, which is unexplained and close to the default `--max-pause`. The next step is a trace of QEMU's stop in that scenario, on idle CPUs.

@@ -185,9 +185,11 @@ func (s *stream) serveChannel(join []byte, reader *frame.Reader) error {
 		case loadErr != nil: // The source reads the reason on its stream, and must not see a reset first.
 			_, err = io.Copy(io.Discard, payload)
 		case kind == frameSync && payloadBytes == 0:
+			s.input.urgentBytes = urgentChannelBytes
 			err = s.writeFrame(frameSynced, true)
 		case kind == frameChunk && payloadBytes <= maxFrameBytes:
 			s.endpoint.config.Pauses.WaitForPausesUntil(owner.yieldCtx.Done())
+			s.input.urgentBytes -= payloadBytes
 			s.input.beginLoad()
 			loadErr = incoming.ReadChunk(payload, payloadBytes)
 			if s.input.endLoad(); payload.connectionErr != nil {

@@ -17,6 +17,8 @@ const (
 	// A stream loads maxUnslottedStreamBytes after each frameSync without a slot. That covers a last round,
 	// and what a VMM that stops by itself sends ahead of the pause notice.
 	maxUnslottedStreamBytes = 1 << 20
+	// A channel ranks as a stream for urgentChannelBytes after each frameSync, since QEMU may be stopping behind a short batch.
+	urgentChannelBytes = 4 << 20
 	// maxUnslottedReadBytes is one TLS record, which a pre-copy may decrypt without a slot.
 	maxUnslottedReadBytes = 16 << 10
 )
@@ -43,6 +45,8 @@ type slotReader struct {
 	precopyDone <-chan struct{}
 	// attemptTime is the start of a channel's attempt, and zero for a stream.
 	attemptTime time.Time
+	// urgentBytes is what is left of urgentChannelBytes.
+	urgentBytes int
 	isLoading   bool
 	admitted    chan struct{}
 	// loadTime is that of beginLoad, and slotTime that of the last admission. They are constant while r is in loadSlots.
@@ -64,6 +68,14 @@ func (r *slotReader) isInPrecopy() bool {
 	default:
 		return r.precopyDone != nil
 	}
+}
+
+// getRankTime is earliest for the connection that loads next.
+func (r *slotReader) getRankTime() time.Time {
+	if r.urgentBytes > 0 {
+		return time.Time{}
+	}
+	return r.attemptTime
 }
 
 func (r *slotReader) beginLoad() {
@@ -130,7 +142,7 @@ func (l *loadSlots) admitWaiters() {
 	for len(l.waiters) > 0 && len(l.holders) < l.slotCount {
 		next := slices.MinFunc(l.waiters, func(first, second *slotReader) int { return first.loadTime.Compare(second.loadTime) })
 		if now.Sub(next.loadTime) < loadStarvationTime {
-			next = slices.MinFunc(l.waiters, func(first, second *slotReader) int { return first.attemptTime.Compare(second.attemptTime) })
+			next = slices.MinFunc(l.waiters, func(first, second *slotReader) int { return first.getRankTime().Compare(second.getRankTime()) })
 		}
 		index := slices.Index(l.waiters, next)
 		next.slotTime, l.waiters, l.holders = now, slices.Delete(l.waiters, index, index+1), append(l.holders, next)

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/agent/priority"
@@ -79,6 +80,8 @@ func newTestDestination() *testDestination {
 type bufferedConn struct {
 	namedConn
 	received bytes.Buffer
+	// startsWithSync adds a frameSync before the chunks.
+	startsWithSync bool
 }
 
 func openBufferedConn(t *testing.T, name string) *bufferedConn {
@@ -106,6 +109,9 @@ func (c *bufferedConn) receiveChunks(t *testing.T, join []byte, chunkCount, miss
 	require.NoError(t, writer.WritePreamble(protocolName, handoffProtocol.SelectVersion(c.NegotiatedProtocol())))
 	if join != nil {
 		require.NoError(t, writer.Write(frameJoin, join))
+	}
+	if c.startsWithSync {
+		require.NoError(t, writer.Write(frameSync))
 	}
 	for range chunkCount {
 		require.NoError(t, writer.Write(frameChunk, make([]byte, testChunkBytes)))
@@ -135,6 +141,7 @@ func (a *testAttempt) sendOnChannels(channelCount, chunkCount, missingBytes int)
 	require.NoError(a.t, err)
 	for range channelCount {
 		conn := openBufferedConn(a.t, a.conn.name)
+		conn.startsWithSync = a.conn.startsWithSync
 		conn.receiveChunks(a.t, join, chunkCount, missingBytes)
 		go a.owner.endpoint.serveConnection(conn)
 	}
@@ -235,6 +242,19 @@ func TestStreamPrecedesOlderChannels(t *testing.T) {
 		require.Zero(t, converged.waitForLoads(maxUnslottedStreamBytes/testChunkBytes))
 		younger.sendOnStream(1)
 		require.Equal(t, loadTime, younger.waitForLoads(1))
+		older.waitForLoads(2 * testSlotCount * chunkCount)
+	})
+}
+
+func TestShortBatchOnAChannelPrecedesOlderChannels(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const loadTime, chunkCount = 10 * time.Millisecond, 4
+		d := newTestDestination()
+		older, younger := d.prepareAttempt(t, loadTime), d.prepareAttempt(t, 0)
+		older.sendOnChannels(2*testSlotCount, chunkCount, 0)
+		younger.conn.startsWithSync = true
+		younger.sendOnChannels(1, 1, 0)
+		assert.Equal(t, loadTime, younger.waitForLoads(1))
 		older.waitForLoads(2 * testSlotCount * chunkCount)
 	})
 }
