@@ -10,6 +10,9 @@ import (
 // keysPerSample keeps a range below about 200,000 keys, which etcd visits in tens of milliseconds.
 const keysPerSample = 1 << 14
 
+// minSampleCount keeps the pages of a small cluster independent of chance.
+const minSampleCount = 4
+
 var sampleSeed = maphash.MakeSeed()
 
 // KeySamples has a random few of the records' keys, without keyPrefix. Its zero value is ready, and it is safe for concurrent use.
@@ -39,6 +42,9 @@ func (s *KeySamples) recordKey(key string, exists bool) {
 func (s *KeySamples) limitRange(cursor, end string) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.keys.Len() < minSampleCount {
+		return end
+	}
 	s.keys.Ascend(cursor+"\x00", func(key string) bool {
 		end = min(end, keyPrefix+key)
 		return false
