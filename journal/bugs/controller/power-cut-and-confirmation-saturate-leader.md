@@ -14,6 +14,8 @@ The starts then proceeded at about 300 per second. The guess from one profile wa
 - **A VM with two disks had five surveys.** A first survey only names the holders, which must have answered before the second begins, and the other disk needs that result before its last. The record already names the last owner, so the first survey counts if it finds no other holder, and the other disks wait for it.
 - **Early surveys ran before their holders' Hellos,** and had to be repeated. They now wait while a gateway defers any.
 
+On five CPUs of a shared machine the script now takes 58 s of its 100, and took 91 s while another fleet used the same CPUs. Before, it had started 22,506 of 30,000 VMs after 100 s. Each is one run.
+
 **What stands in the way.** A start signs 14 tokens under the leader's lock, which is 0.7 ms, or 7 minutes for 600,000 VMs. That is 30% of the core's time now. Signing outside the lock was not tried.
 
 **Cost.** A poll comes later: after 10 to 20 s with 60,000 waiting disks, and after 3 to 6 minutes with 1.2 million. A command does not wait for a disk's poll.
