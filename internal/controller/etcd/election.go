@@ -382,30 +382,31 @@ func (e *Election) load(ctx context.Context) (*cache, error) {
 			events = e.client.Watch(watchCtx, keyPrefix, clientv3.WithPrefix(), clientv3.WithRev(state.revision+1))
 			timeout.Stop()
 		}
-		if page, err = e.loadPage(ctx, state, events, page.nextCursor); err != nil {
+		if page, err = e.loadPage(ctx, state, events, page); err != nil {
 			return nil, err
 		}
 	}
 }
 
 // loadPage tries for loadTimeout. Each election in etcd fails a read, and a large fleet's load may never fit between two.
-func (e *Election) loadPage(ctx context.Context, state *cache, events clientv3.WatchChan, cursor string) (keyPage, error) {
+func (e *Election) loadPage(ctx context.Context, state *cache, events clientv3.WatchChan, previous keyPage) (keyPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	for {
-		if err := e.followReceivedEvents(ctx, state, events); err != nil {
+		if err := e.followEventsUpTo(ctx, state, events, previous.latestRevision); err != nil {
 			return keyPage{}, err
 		}
-		page, err := readPage(ctx, e.client, &e.Samples, cursor, state.revision, e.pageSize)
+		page, err := readPage(ctx, e.client, &e.Samples, previous.nextCursor, state.revision, e.pageSize)
 		if err == nil || errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) || clock.Sleep(ctx, retryDelay) != nil {
 			return page, err
 		}
 	}
 }
 
-// followReceivedEvents does not wait for events. A watch that has ended only leaves state at its revision.
-func (e *Election) followReceivedEvents(ctx context.Context, state *cache, events clientv3.WatchChan) error {
-	for {
+// followEventsUpTo must wait, since the client offers its buffered events one revision at a time.
+// A watch that has ended, or is silent for retryDelay, only leaves state at an earlier revision.
+func (e *Election) followEventsUpTo(ctx context.Context, state *cache, events clientv3.WatchChan, revision int64) error {
+	for state.revision < revision {
 		select {
 		case response, isOpen := <-events:
 			if !isOpen || response.Err() != nil {
@@ -414,10 +415,11 @@ func (e *Election) followReceivedEvents(ctx context.Context, state *cache, event
 			if err := e.followEvents(ctx, state, response.Events); err != nil {
 				return err
 			}
-		default:
+		case <-time.After(retryDelay):
 			return nil
 		}
 	}
+	return nil
 }
 
 // claimTerm returns nil if the leader key has changed or etcd did not answer.

@@ -73,3 +73,36 @@ func TestLoadSurvivesTheCompactionOfItsFirstRevision(t *testing.T) {
 	require.Greater(t, lateCount, 20, "no page has followed the compaction")
 	require.Equal(t, expectedKeys, slices.Sorted(maps.Keys(second.Index.(hookedIndex).records)))
 }
+
+// A large fleet has hundreds of revisions per page.
+func TestLoadFollowsEveryRevisionBeforeThePreviousPage(t *testing.T) {
+	const revisionCount = 300
+	client := dialExternalEtcd(t)
+	first, _, err := newElection(client, "first").WaitForTerm(t.Context())
+	require.NoError(t, err)
+	var changes []record.Change
+	for index := range 400 {
+		changes = append(changes, record.Encode(&record.Host{Name: fmt.Sprintf("%03d", index)}))
+	}
+	require.NoError(t, first.Commit(t.Context(), changes))
+
+	follower, followedCount, lastFollowedCount := newElection(client, "first"), 0, 0
+	follower.SetPageSize(20)
+	follower.NewIndex = func() etcd.Index {
+		return hookedIndex{records: map[string]record.Record{}, onPut: func(key string) {
+			switch key {
+			case "host/050":
+				for range revisionCount {
+					require.NoError(t, first.Commit(t.Context(), []record.Change{record.Encode(&record.Host{Name: "-changed"})}))
+				}
+			case "host/-changed":
+				followedCount++
+			case "host/399":
+				lastFollowedCount = followedCount
+			}
+		}}
+	}
+	_, _, err = follower.WaitForTerm(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, revisionCount, lastFollowedCount)
+}

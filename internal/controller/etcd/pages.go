@@ -12,6 +12,8 @@ import (
 type keyPage struct {
 	entries  []*mvccpb.KeyValue
 	revision int64
+	// latestRevision is the one that etcd had reached when it answered.
+	latestRevision int64
 	// nextCursor is empty after the last page. It lacks keyPrefix.
 	nextCursor string
 }
@@ -31,7 +33,7 @@ func readPage(ctx context.Context, client clientv3.KV, samples *KeySamples, curs
 		if revision <= 0 {
 			revision = response.Header.Revision
 		}
-		page := keyPage{entries: response.Kvs, revision: revision}
+		page := keyPage{entries: response.Kvs, revision: revision, latestRevision: response.Header.Revision}
 		if response.More {
 			page.entries, end = cutAtShortestSeparator(page.entries)
 		}
