@@ -83,14 +83,14 @@ func (a *Attachment) Settle(done func()) {
 	a.scheduleStallCheck(now)
 }
 
-// HasLaggingMember reports whether a member whose link is not down has yet to confirm
+// HasLaggingMember reports whether a member outside getUnreachableSlots has yet to confirm
 // that it has every write that had finished at the latest Settle.
 func (a *Attachment) HasLaggingMember() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index := range a.segments {
 		seg := &a.segments[index]
-		if a.session != nil && a.session.segments[index].laggingSlots&seg.dataSlots&^seg.getSlotsInState(linkDown) != 0 {
+		if a.session != nil && a.session.segments[index].laggingSlots&seg.dataSlots&^a.getUnreachableSlots(seg) != 0 {
 			return true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/store/replica"
+	"drainless/internal/store/wire"
 )
 
 func TestSettleTellsWhetherTheThirdReplicaHasEveryWrite(t *testing.T) {
@@ -31,4 +32,20 @@ func TestSettleTellsWhetherTheThirdReplicaHasEveryWrite(t *testing.T) {
 		require.False(t, f.getReport(2).IsBehind)
 		require.Equal(t, value(1), f.getStored(2, 0))
 	}
+}
+
+// Each clone has new links, and keeps a copy slot while it waits for a lagging member.
+func TestMemberThatAnswersNoDialStopsLaggingBeforeTheDialFails(t *testing.T) {
+	f := newFixture(t)
+	f.Network.IsDialBlocking = true
+	f.Network.Cut("a", "store-2")
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	o.attachment.Settle(func() {})
+	f.RunFor(quietPeriod)
+	require.True(t, o.attachment.HasLaggingMember(), "a slow dial may still succeed")
+	f.RunFor(wire.OutageReportInterval)
+	require.False(t, o.attachment.HasLaggingMember())
+	f.RunFor(3 * replica.CompareDelay)
+	require.Equal(t, value(1), f.getStored(2, 0))
 }
