@@ -3,7 +3,13 @@ package precopy
 import (
 	"context"
 	"math"
+	"math/bits"
+	"time"
 )
+
+// thresholdDoublingInterval applies to the limit of the threshold while all rounds fit the budget and the VMM does not pause.
+// It then compares pages with the threshold that a round does not send, such as zero ones.
+const thresholdDoublingInterval = 500 * time.Millisecond
 
 // SelfPause is a VMM that stops its guest by itself, once the dirty memory is below a threshold.
 type SelfPause interface {
@@ -29,10 +35,12 @@ func (c *Copier) CopyUntilPaused(ctx context.Context, selfPause SelfPause) error
 		// Unlike the VMM's estimate of the next round, the size of the last one is exact.
 		return max(c.memory.GetRemainingBytes(), uint64(c.policy.roundBytes))
 	}
-	for !selfPause.IsPaused() {
+	for fitStartTime := time.Now(); !selfPause.IsPaused(); {
 		maxBytes := c.policy.getBudgetBytes()
 		if dirtyBytes > maxBytes { // No further throttle is permitted, so the pause deadline decides.
 			maxBytes = math.MaxUint64
+		} else {
+			maxBytes <<= min(int(time.Since(fitStartTime)/thresholdDoublingInterval), bits.LeadingZeros64(maxBytes))
 		}
 		if err := selfPause.RaisePauseThreshold(ctx, maxBytes); err != nil {
 			return err
@@ -40,12 +48,15 @@ func (c *Copier) CopyUntilPaused(ctx context.Context, selfPause SelfPause) error
 		if err := c.SendRound(ctx); err != nil {
 			return err
 		}
-		if getDirtyBytes() > c.policy.getBudgetBytes() {
-			if err := c.convergeWith(ctx, getDirtyBytes, false); err != nil {
-				return err
-			}
+		// The estimate includes zero pages, so it is no reason to throttle a guest that Converge has accepted.
+		if uint64(c.policy.roundBytes) <= c.policy.getBudgetBytes() {
+			dirtyBytes = min(dirtyBytes, getDirtyBytes())
+			continue
 		}
-		dirtyBytes = getDirtyBytes()
+		if err := c.convergeWith(ctx, getDirtyBytes, false); err != nil {
+			return err
+		}
+		dirtyBytes, fitStartTime = getDirtyBytes(), time.Now()
 	}
 	return nil
 }

@@ -25,6 +25,8 @@ type selfPausingGuest struct {
 	roundCount                 int
 	throttle                   float64
 	dirtyBytes, thresholdBytes uint64
+	// zeroBytes are dirty in each round too. They count towards the estimate and the threshold, and are not sent.
+	zeroBytes uint64
 }
 
 func (g *selfPausingGuest) SendRound(context.Context) error {
@@ -41,7 +43,7 @@ func (g *selfPausingGuest) GetRemainingBytes() uint64 {
 	if g.IsPaused() || g.isUndercounted(g.roundCount) {
 		return 0
 	}
-	return g.dirtyBytes
+	return g.dirtyBytes + g.zeroBytes
 }
 
 func (g *selfPausingGuest) SetThrottle(_ context.Context, fraction float64) error {
@@ -49,7 +51,7 @@ func (g *selfPausingGuest) SetThrottle(_ context.Context, fraction float64) erro
 	return nil
 }
 
-func (g *selfPausingGuest) IsPaused() bool { return g.dirtyBytes <= g.thresholdBytes }
+func (g *selfPausingGuest) IsPaused() bool { return g.dirtyBytes+g.zeroBytes <= g.thresholdBytes }
 
 func (g *selfPausingGuest) RaisePauseThreshold(_ context.Context, maxBytes uint64) error {
 	g.thresholdBytes = min(max(2*g.thresholdBytes, g.GetRemainingBytes()), maxBytes)
@@ -81,4 +83,18 @@ func TestGuestThatNoThrottleSlowsIsPausedInTheEnd(t *testing.T) {
 	guest := &selfPausingGuest{isUndercounted: func(int) bool { return false }, minDirtyBytes: hotSetBytes}
 	copyUntilPaused(t, guest)
 	require.InDelta(t, maxThrottle, guest.throttle, 1e-9)
+}
+
+func TestGuestWhoseZeroPagesExceedTheBudgetIsPaused(t *testing.T) {
+	guest := &selfPausingGuest{isUndercounted: func(int) bool { return true }, zeroBytes: hotSetBytes}
+	copyUntilPaused(t, guest)
+	require.LessOrEqual(t, float64(guest.dirtyBytes), linkBytesPerSecond*selfPauseBudget.Seconds())
+}
+
+func TestZeroPagesDoNotThrottleAnAcceptedGuest(t *testing.T) {
+	// With that throttle the guest dirties a tenth of its hot set, and any call of SetThrottle replaces it.
+	const initialThrottle = 0.9
+	guest := &selfPausingGuest{isUndercounted: func(roundCount int) bool { return roundCount == 1 }, zeroBytes: hotSetBytes, throttle: initialThrottle}
+	copyUntilPaused(t, guest)
+	require.InDelta(t, initialThrottle, guest.throttle, 1e-9)
 }

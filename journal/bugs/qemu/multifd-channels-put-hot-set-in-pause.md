@@ -8,7 +8,7 @@
 
 **Wrong guess.** That QEMU stops the guest while the channels hold named pages. It waits for all channels at the end of each pass, and the pages of those pauses were named after the stop. Fewer channels or a check at the switchover would have treated only the symptom.
 
-**Fix.** `CopyUntilPaused` limits the threshold to the budget, and returns to the policy when a round exceeds it, by QEMU's estimate or by its exact size. That also covers a guest that was accepted in a lull. Without multifd the threshold is no byte count, so only the second part applies.
+**Fix.** `CopyUntilPaused` limits the threshold to the budget, and returns to the policy when the exact size of a round exceeds it. That also covers a guest that was accepted in a lull. Without multifd the threshold is no byte count, so only the second part applies.
 
 With 16 channels forced on a guest of 1 GiB, 6 of 30 attempts rolled back before, and 0 of 30 after. The highest threshold fell from 28 MiB to 2.75.
 
