@@ -144,9 +144,11 @@ func (c *Core) DetachDisk(request *apiv1.DetachDiskRequest) (Query[*apiv1.Vm], e
 		switch index := v.findDiskByName(request.DiskName); {
 		case index < 0:
 			return true, nil
-		case c.canFenceDisks(v) && v.disks[index].isDetaching():
+		case !v.disks[index].isDetaching():
+			return false, status.Errorf(codes.Aborted, "the detachment of disk %q was cancelled, as by a start of VM %q", request.DiskName, v.Spec.Name)
+		case c.canFenceDisks(v):
 			if c.clock.IsDeadlineReached(deadline) {
-				return false, status.Errorf(codes.Aborted, "a host that was confirmed down may still write to disk %q, which leaves once it is fenced: %s; if it has no quorum, %s",
+				return false, status.Errorf(codes.Aborted, "a host that was confirmed down may still write to disk %q, which leaves once it is fenced, unless the VM is started first: %s; if it has no quorum, %s",
 					request.DiskName, v.disks[index].fence.describeWait(), grants.QuorumRemedy)
 			}
 		case !v.mayRun() && v.Start == nil && v.Stop == nil:
@@ -257,6 +259,10 @@ func finishDiskChange(c *Core, v *vm) {
 
 // prepareDisksForBoot precedes the grant of a cold start.
 func prepareDisksForBoot(c *Core, v *vm) {
+	// A running VM cannot release a disk on the root bus, and its detachment would block every other change of disks.
+	if index := v.findChangingDisk(); index >= 0 && v.Spec.Disks[index].BridgeSlot == 0 {
+		v.setPlugState(index, diskPlugged)
+	}
 	if v.Spec.GetQemu() != nil && !v.Spec.HasDiskBridge && c.Features.IsEnabled(feature.DiskSettings) {
 		spec := proto.CloneOf(v.Spec)
 		spec.HasDiskBridge = true

@@ -45,6 +45,23 @@ func TestPendingDetachmentIsFencedOnceItsVMIsStoppedAndItsDiskHasAQuorum(t *test
 	require.Greater(t, c.World.GetFenceGrantNumber(diskID), grantNumber)
 }
 
+func TestStartCancelsTheDetachmentOfADiskThatCannotBeUnplugged(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	spec := coretest.NewSpec("old")
+	spec.Vmm, spec.Disks = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{}}, append(spec.Disks, &apiv1.DiskSpec{SizeBytes: coretest.Mebibyte})
+	coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Host: "host-1", Wait: true})
+	c.ConfirmRunningHostDown(c.Hosts[1])
+	c.StopAndWait("old")
+	c.SwitchStores(c.Stores[:2], nil)
+	scheduleCall(c, 2*time.Second, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "old"})
+	coretest.RequireRefusal(c, (*core.Core).DetachDisk, &apiv1.DetachDiskRequest{Name: "old", DiskName: "old-1"}, codes.Aborted, "was cancelled")
+	c.SwitchStores(nil, c.Stores[:2])
+	c.WaitForRedundancy()
+	c.WaitUntil("the VM runs", func() bool { return c.GetVM("old").State == coretest.StateRunning })
+	require.Equal(t, apiv1.PlugState_PLUG_STATE_UNSPECIFIED, c.GetVM("old").Spec.Disks[1].PlugState)
+	coretest.MustCall(c, (*core.Core).AttachDisk, &apiv1.AttachDiskRequest{Name: "old", DiskName: "spare"})
+}
+
 func TestBackupFromBeforeAnEarlierReleaseReplacedTheFirstDiskBootsNoSecondCopy(t *testing.T) {
 	c := newClusterWithSpareDisk(t)
 	c.StopAndWait("vm")

@@ -95,6 +95,9 @@ func (s *segment) explainRefusal(decision eligibility.Decision, isUnproven bool)
 	case decision == eligibility.Incomplete:
 		return "the replica is rebuilding"
 	case decision == eligibility.BootUnconfirmed:
+		if name := s.node.witness.findUnreportedVoter(&s.config); name != "" {
+			return "restarted, and the controllers' records were restored; start the absent store node, or run `store confirm-down " + name + "`"
+		}
 		return "restarted, and must first be checked by a controller or by both peers; start a controller or the absent store node"
 	case !isUnproven:
 		return s.explainVerification()

@@ -290,6 +290,18 @@ func (w *witness) isBootConfirmed(config *vdisk.SegmentConfig, answeredPeers []s
 	return hasWitness && w.node.config.Now() >= w.bootTime+confirmationGrace
 }
 
+// findUnreportedVoter returns a voter of config that restored records do not replace, or "".
+func (w *witness) findUnreportedVoter(config *vdisk.SegmentConfig) string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, member := range config.Members {
+		if slices.Contains(w.unreportedStores, member.Node) && !w.confirmedPeers[member.Node] {
+			return member.Node
+		}
+	}
+	return ""
+}
+
 // isCheckedForCopy reports whether the controller and the requester of a copy have checked this boot.
 func (w *witness) isCheckedForCopy(requester string) bool {
 	w.mutex.Lock()

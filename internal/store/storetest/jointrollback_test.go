@@ -35,6 +35,8 @@ func TestRestoredControllerReplacesOnlyAVoterThatItDoesNotAwait(t *testing.T) {
 	f.Nodes[1].ConfirmConfigurations("store-0", "store-3")
 	f.RunFor(10 * time.Second)
 	require.False(t, f.finished[write])
+	stall, _ := o.attachment.GetStall()
+	require.Contains(t, stall.Detail, "`store confirm-down store-0`")
 	f.Nodes[1].ConfirmConfigurations("store-3")
 	f.waitFor(write)
 }
