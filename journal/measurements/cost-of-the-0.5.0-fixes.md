@@ -10,14 +10,21 @@ Each bug's entry has its own cost. These are the ones that a user can notice. Ex
 | [Saved images](../decisions/saved-image-fences.md) | Each `virsh start` of a VM that has run waits for one survey of its disks, which needs a quorum of each. Two syncs at each end of a domain. |
 | [The socket holder](../decisions/socket-holder.md) | One process of 2.5 MB per domain. After an agent's outage of over 1 s, disks resume 1 s after its return. |
 | [Stop records](../decisions/stop-records.md) | A controller's stop takes up to 2 s more beside a silent peer. |
-| [Bounded work of the leader](../decisions/bounded-leader-work.md) | A limit of 1,000,000 snapshots. Waiting VMs and disks are polled later in a large fleet, and `HELD` lags. |
+| [Bounded work of the leader](../decisions/bounded-leader-work.md) | A limit of 4,200,000 snapshots. Waiting VMs and disks are polled later in a large fleet, and `HELD` lags. |
 | Reboot permits that outlast a restore | One round trip before a host is safe, and one more write per change of a permit. |
 | Proof of every patch | One migration and one health period more for a wave over one host. |
 | Evidence for a replica's health | `store maintenance` waits up to 14 s, and a move of an idle guest's replica up to 10 s. |
 | The repair of short logs | A store node's first start reads its whole index. |
-| `host confirm-down` asks the store | Up to 7.5 s beside a silent connection. |
+| `host confirm-down` asks the store and the agent | Up to 7.5 s beside a silent connection, and 1.5 s more for a host without power. |
+| The stop record's marker on tmpfs | Beside a dead machine, a controller's reboot needs an operator, as in 0.4.0. |
+| Distrust of restored records | A store node that has restarted since the backup waits for a voter that has not reported, or for its `store confirm-down`. |
+| [Attempts start with idle CPU time](../decisions/handoff-cpu-time.md) | A saturated host starts four attempts a second. |
+| The queue of clones | A small clone can wait behind large ones. |
+| Paged zero runs | A read in a chunk with 16 or more discards may need an index page. |
+| [Followers keep the indexes](../decisions/follower-indexes.md) | A follower needs nearly the leader's memory. |
+| A leader outlasts a stall of etcd | A failover takes one more read, and 1.5 s more if etcd has no leader then. |
 
-The new formats are `controller_records` 5, `store_log` 6 and `store_metadata` 5.
+The new formats are `controller_records` 5, `handoff_protocol` 4, `store_log` 6 and `store_metadata` 5.
 
 ## Healthy waves
 
