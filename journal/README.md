@@ -79,6 +79,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An adopted VM lost `--auto-restart`](bugs/controller/adopted-vm-loses-auto-restart.md)
 - [An adopted VM lost its settings](bugs/controller/adoption-loses-settings.md)
 - [One `vm attach` crashed each controller in turn](bugs/controller/attach-to-diskless-vm-crashes-controllers.md)
+- [A backup of millions of records ended the leader's term](bugs/controller/backup-range-ends-term.md)
 - [After two confirmations, `controller backup` claimed that writes were lost](bugs/controller/backup-refusal-claims-lost-writes.md)
 - [`controller backup` replaced a file that was no backup](bugs/controller/backup-replaces-any-file.md)
 - [After a confirmation, `controller backup` replaced a later backup](bugs/controller/backup-replaces-later-backup.md)
@@ -142,6 +143,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A second request overwrote a pending stop](bugs/controller/later-request-overwrites-stop.md)
 - [A leader whose API port was unreachable kept its term](bugs/controller/leader-with-unreachable-api-keeps-term.md)
 - [A rate limit outlasts a restore of the controllers](bugs/controller/limit-outlasts-restore.md)
+- [Under writes, a controller's load still outlasted etcd's compaction](bugs/controller/load-falls-behind-its-watch.md)
 - [After a restore, one store node's old deletion made a running VM's disk unusable](bugs/controller/minority-deletion-strands-live-disk.md)
 - [A stop mark on a minority killed a later boot](bugs/controller/minority-stop-mark-kills-running-vm.md)
 - [A controller that moved with its data never rejoined after 1,000 writes](bugs/controller/moved-controller-never-rejoins.md)
@@ -156,6 +158,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A restart beside a dead machine left no leader and stalled every disk](bugs/controller/one-restart-beside-dead-machine-stalls-disks.md)
 - [Hosts that share too little CPU time reconnect without end](bugs/controller/overloaded-hosts-reconnect-forever.md)
 - [Clones had no concurrency limit](bugs/controller/parallel-clones-stall-store.md)
+- [A VM booted with a detachment that it could never complete](bugs/controller/pending-detach-boots-unremovable-disk.md)
 - [A start waited for an import that it prevented](bugs/controller/pending-start-blocks-import.md)
 - [After a power cut and a confirmation, the disks of lost VMs saturated the leader](bugs/controller/power-cut-and-confirmation-saturate-leader.md)
 - [A backup from before an upgrade turned off the holder check](bugs/controller/pre-upgrade-backup-skips-holder-check.md)
@@ -403,6 +406,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A guest lost its panic device on a host of 58714f6](bugs/qemu/visit-to-old-host-removes-panic-device.md)
 - [A woken guest shut itself down](bugs/qemu/woken-guest-powers-off.md)
 - [The agent could suspend a guest that had just woken](bugs/qemu/woken-guest-suspended-again.md)
+- [A QEMU guest that rewrote zero pages was throttled, or sent hundreds of rounds](bugs/qemu/zero-pages-stall-qemu-precopy.md)
 
 ## bugs/security
 
@@ -527,6 +531,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Failed starts erased the evidence of a rollback](bugs/store/restart-loop-hides-rollback.md)
 - [`disk restore` ignored the size of the overlays](bugs/store/restore-of-overlay-fills-store.md)
 - [Restored records confirmed the boot of a source that had forgotten a move](bugs/store/restored-controller-confirms-forgetful-source.md)
+- [A stall after a restore told the operator to start a controller](bugs/store/restored-stall-names-wrong-remedy.md)
 - [A start that found a lost commit and resumed a checkpoint let the next start reuse a live file](bugs/store/resumed-checkpoint-frees-live-file.md)
 - [A rolled-back node voted after one second](bugs/store/rolled-back-node-votes.md)
 - [A scan could leave a shared page without an owner](bugs/store/scan-skips-shared-page.md)
@@ -536,6 +541,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A short rollback and a lost host lost a completed write](bugs/store/short-rollback-loses-write.md)
 - [One scan left the reads of all hosts at a second](bugs/store/short-scan-slows-all-hosts-for-good.md)
 - [Two short sessions made replicas "unreachable from the disk's host"](bugs/store/short-sessions-report-unreachable-host.md)
+- [A silent store node cost every queued clone 10 s](bugs/store/silent-node-slows-queued-clones.md)
 - [A snapshot made a node with a damaged log delete the last intact copy of a block](bugs/store/snapshot-empties-last-intact-copy.md)
 - [A segment whose snapshots held more than its size was rebalanced without end](bugs/store/snapshots-make-moves-endless.md)
 - [A source that is rolled back to before a joint version](bugs/store/source-rolled-back-before-joint-version.md)
@@ -700,6 +706,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The role of an etcd peer](decisions/etcd-trust-anchor.md)
 - [Sharing queues among disks](decisions/fairness.md)
 - [The sources of a destination divide one window](decisions/fan-in.md)
+- [Followers keep the leader's indexes](decisions/follower-indexes.md)
 - [A host must prove the position that it remembers](decisions/forged-rollback-evidence.md)
 - [Frame forwarding](decisions/frame-forwarding.md)
 - [A VMM that does not answer](decisions/frozen-vmm.md)
@@ -770,6 +777,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Simulating changes of membership](decisions/simulated-membership.md)
 - [One simulation of the whole system](decisions/simulation.md)
 - [Reads over slow storage](decisions/slow-reads.md)
+- [Seven snapshots for each of 600,000 VMs](decisions/snapshot-capacity.md)
 - [Manifests of snapshots](decisions/snapshot-manifests.md)
 - [Snapshots as layers of the index](decisions/snapshots.md)
 - [One socket holder for each libvirt domain](decisions/socket-holder.md)
@@ -852,6 +860,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Runs on separate machines](measurements/separate-machines.md)
 - [A test of the fixes to the agent, exports and revocations](measurements/test-of-agent-and-tools-fixes.md)
 - [A test of the fixes to libvirt domains and saved images](measurements/test-of-libvirt-fixes.md)
+- [A test of the fixes to pauses, clones, zero runs and the start of attempts](measurements/test-of-pause-fixes.md)
 - [Test of the restart fixes](measurements/test-of-restart-fixes.md)
 - [A test of the fixes to restores, disk lists and snapshot manifests](measurements/test-of-restore-fixes.md)
 - [Test of the store's fixes](measurements/test-of-store-fixes.md)
