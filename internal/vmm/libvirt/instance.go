@@ -61,6 +61,8 @@ type instance struct {
 	releaseTime time.Time
 	// isReconnectDue is set before the domain is seen to be paused, and cleared by each lease.
 	isReconnectDue bool
+	// isArrivalGrantUnsent lasts from the first grant to an incoming guest until the write of its reply, or the next grant.
+	isArrivalGrantUnsent bool
 	// sourceImageID is from stepSetImageID, or zero.
 	sourceImageID uint64
 	// hasBypassedLease is set if QEMU resumes without a lease while isHandedOver.
@@ -114,7 +116,7 @@ func (i *instance) watchProcess(pidfd *os.File) {
 	})
 	ctx, cancel := context.WithTimeout(i.ctx, releaseTimeout)
 	defer cancel()
-	_ = d.waitUntil(ctx, func() bool { return i.endReason != "" || i.isDestroyed }) // The reason is then unknown.
+	_ = d.waitUntil(ctx, func() bool { return i.endReason != "" && !i.isArrivalGrantUnsent || i.isDestroyed }) // The reason is then unknown.
 	d.update(func() { i.markExited(i.endReason) })
 }
 

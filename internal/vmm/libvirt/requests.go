@@ -93,19 +93,24 @@ func (d *Driver) registerProcess(id string, pid int) (err error) {
 }
 
 // acquireLease also waits for an instance that a restarted agent has yet to adopt.
-func (d *Driver) acquireLease(ctx context.Context, vmID uint64, pid int) error {
-	ctx, cancel := context.WithTimeout(ctx, leaseTimeout)
+func (d *Driver) acquireLease(callerCtx context.Context, vmID uint64, pid int) error {
+	ctx, cancel := context.WithTimeout(callerCtx, leaseTimeout)
 	defer cancel()
 	var i *instance
 	var err error
 	if d.waitUntil(ctx, func() bool {
-		if i = d.findByProcess(vmID, pid); i == nil || ctx.Err() != nil { // A grant that libvirt never gets would leave in doubt whether the guest has run.
+		if i = d.findByProcess(vmID, pid); i == nil || callerCtx.Err() != nil || ctx.Err() != nil { // A grant that libvirt never gets would leave in doubt whether the guest has run.
 			return false
 		}
-		hadRequest := i.saved.Gate.HasRequest()
+		hadRequest, hadGranted := i.saved.Gate.HasRequest(), i.saved.Gate.HasGranted
 		var decision gate.Decision
 		if decision, err = i.requestLease(); decision != gate.Wait || !hadRequest {
 			d.notifyWaiters()
+		}
+		if decision == gate.Grant {
+			if i.isArrivalGrantUnsent = i.saved.IsIncoming && !hadGranted; i.isArrivalGrantUnsent {
+				hostapi.AfterReply(callerCtx, i.finishArrivalGrant)
+			}
 		}
 		return decision != gate.Wait
 	}) != nil {
@@ -116,6 +121,18 @@ func (d *Driver) acquireLease(ctx context.Context, vmID uint64, pid int) error {
 		_ = killOldSocketHolder(i.config.Directory) // It also ends at QEMU's next message.
 	}
 	return err
+}
+
+// finishArrivalGrant withdraws the first grant to an incoming guest if libvirt has not got it, so that the source can resume.
+func (i *instance) finishArrivalGrant(isSent bool) {
+	i.driver.update(func() {
+		if previous := i.saved; i.isArrivalGrantUnsent && !isSent && i.isUsable() {
+			if i.saved.Gate.HasGranted, i.saved.ImageID = false, 0; i.saveState() != nil {
+				i.saved = previous
+			}
+		}
+		i.isArrivalGrantUnsent = false
+	})
 }
 
 // requestLease needs the mutex.

@@ -97,6 +97,7 @@ func CallWithRetries(ctx context.Context, socketPath string, request Request) er
 }
 
 // ServeConnection answers the request on conn, and closes it. The context of handle ends when the caller disconnects.
+// Its Err reports that without delay, unlike that of a context derived from it.
 func ServeConnection(conn net.Conn, handle func(context.Context, Request) error) {
 	defer conn.Close()
 	var request Request
@@ -110,10 +111,11 @@ func ServeConnection(conn net.Conn, handle func(context.Context, Request) error)
 		cancel()
 	}()
 	var answer reply
+	caller := &callerContext{Context: ctx, cancel: cancel, conn: conn, onReply: func(bool) {}}
 	testhook.ReachCrashPoint("libvirt." + string(request.Operation))
-	if err := handle(ctx, request); err != nil {
+	if err := handle(caller, request); err != nil {
 		answer.Error = err.Error()
 	}
 	testhook.ReachCrashPoint("libvirt." + string(request.Operation) + ".reply")
-	_ = json.NewEncoder(conn).Encode(answer) // The caller then fails with ErrNoAnswer.
+	caller.onReply(json.NewEncoder(conn).Encode(answer) == nil) // Otherwise the caller fails with ErrNoAnswer.
 }
