@@ -29,7 +29,7 @@ func (s *Service) checkAgentNotFrozen(ctx context.Context, hostName, address str
 		err = tls.Client(socket, s.Credentials.NewClientTLSConfig(pki.RoleHost, hostName)).HandshakeContext(ctx)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return apicall.NewStateError("host %s is not down: %s accepts connections and does not answer, so its agent is frozen; restart the agent, or power the host off first", hostName, address)
+		return apicall.NewStateError("host %s is not down: %s accepts connections and does not answer, so its agent is frozen; restart the agent or power the host off first, or stop the proxy or other program that has this address", hostName, address)
 	}
 	return ctx.Err()
 }

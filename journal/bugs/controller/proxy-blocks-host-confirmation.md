@@ -1,0 +1,7 @@
+# A proxy in front of a dead host blocks its confirmation
+
+**Found by** a model tester (part `check-images`). A listener at a dead host's advertised address accepted connections and answered nothing, as a TCP proxy does while it connects. `host confirm-down` was refused for a frozen agent, and advised to power the host off. Release 0.4.0 confirms it.
+
+**Cause.** The leader cannot tell that listener from the kernel of a host whose agent is frozen.
+
+**Not fixed.** The refusal prevents a second boot, so it stays. Its message and the runbook now name the way on: once the proxy was stopped, the confirmation passed.
