@@ -41,6 +41,8 @@ type ConnectionGuard interface {
 	WaitForStart(ctx context.Context) error
 	// PrepareStart follows WaitForStart, and precedes the first request. memory is valid until it returns.
 	PrepareStart(memory *guestmem.Memory)
+	// FinishStop precedes the reply to a stop of a device. memory is valid until it returns.
+	FinishStop(memory *guestmem.Memory)
 	// WaitForResume withholds the reply to a start of a restored device with unused rings that its saved state
 	// lacks. It calls Disks.FinishResume if the guest's driver has caused that start, and not the resume itself.
 	WaitForResume(ctx context.Context) error

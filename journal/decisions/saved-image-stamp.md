@@ -20,6 +20,7 @@ Only the last was built.
 ## Design
 
 QEMU saves the whole RAM block, with the 128 KiB that the video window of a PC covers. SeaBIOS has its SMRAM in the lower half. The stamp is at `0xb7fc0`, in the monochrome window.
+We wrongly believed that no guest reaches it: [one without a VGA device does](../bugs/libvirt/guest-overwrites-stamp.md), so each stop of a disk writes it again.
 
 - The first start of a disk after each lease draws a new stamp, before any request. So images with one stamp have seen the same disks.
 - The memory has the old and the new stamp until the agent has saved the new one, so the agent can die at any step.

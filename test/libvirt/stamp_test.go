@@ -33,6 +33,14 @@ func (d *domain) bindDisks() {
 	d.runInGuest("for device in $(cat /tmp/unbound); do echo $device >/sys/bus/virtio/drivers/virtio_blk/bind; done; rm /tmp/unbound; while [ ! -e /dev/vdc ]; do sleep 0.1; done")
 }
 
+// clearVideoWindow overwrites the stamp, since the domain has no VGA device that would cover it.
+func (d *domain) clearVideoWindow() {
+	const readStampCommand = "devmem 0xb7fc0 64"
+	stamp := d.runInGuest(readStampCommand)
+	d.runInGuest("dd if=/dev/zero of=/dev/mem bs=4096 seek=176 count=8")
+	require.NotEqual(d.T, stamp, d.runInGuest(readStampCommand))
+}
+
 func TestASaveWithOtherXML(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it boots a guest")
@@ -59,6 +67,11 @@ func TestASaveWithOtherXML(t *testing.T) {
 		d.host.runVirsh("restore", latestImagePath)
 		d.requireMarker(xmlPath)
 	}
+
+	t.Log("a guest that has overwritten its stamp")
+	d.clearVideoWindow()
+	saveWithXML(latestImagePath, persistentPath)
+	d.host.runVirsh("restore", latestImagePath)
 
 	t.Log("a guest without a started disk")
 	d.unbindDisks()

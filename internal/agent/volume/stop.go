@@ -63,6 +63,7 @@ func (s *Set) SetConnectionGuard(guard vmm.ConnectionGuard) {
 			AdmitConnection: func(socket *net.UnixConn) bool { return guard.AdmitConnection(index, socket) },
 			WaitForStart:    guard.WaitForStart,
 			PrepareStart:    guard.PrepareStart,
+			FinishStop:      guard.FinishStop,
 			WaitForResume:   guard.WaitForResume,
 		})
 	}

@@ -15,6 +15,8 @@ type FrontEndGuard struct {
 	WaitForStart func(ctx context.Context) error
 	// PrepareStart precedes the first request of each start, and may be nil.
 	PrepareStart func(memory *guestmem.Memory)
+	// FinishStop precedes the reply to each stop by the front end, and may be nil.
+	FinishStop func(memory *guestmem.Memory)
 	// WaitForResume is that of StartConfig.
 	WaitForResume func(ctx context.Context) error
 }
@@ -40,6 +42,13 @@ func (d *Device) WaitForStart(ctx context.Context) error {
 func (d *Device) PrepareStart(memory *guestmem.Memory) {
 	if guard := d.guard.Load(); guard != nil && guard.PrepareStart != nil {
 		guard.PrepareStart(memory)
+	}
+}
+
+// FinishStop calls that of the guard.
+func (d *Device) FinishStop(memory *guestmem.Memory) {
+	if guard := d.guard.Load(); guard != nil && guard.FinishStop != nil {
+		guard.FinishStop(memory)
 	}
 }
 

@@ -8,5 +8,6 @@ func (c *connection) stopDevice() {
 		c.device.RecordStopTime(time.Now())
 		c.device.SuspendForFrontEnd()
 		c.suspendDevice()
+		c.device.FinishStop(c.memory)
 	}
 }

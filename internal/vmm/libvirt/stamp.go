@@ -22,16 +22,29 @@ func (i *instance) createFirstImageID() uint64 {
 // PrepareStart implements vmm.ConnectionGuard. The first start of a disk after each lease outdates every image so far.
 func (i *instance) PrepareStart(memory *guestmem.Memory) {
 	i.driver.read(func() {
-		if !i.saved.Gate.HasGranted || !i.isUsable() || i.isImageOutdated {
-			return
-		}
-		if !i.saved.IsStampCurrent {
+		if i.canWriteStamp() && !i.saved.IsStampCurrent {
 			i.replaceStamp(memory)
 		}
-		if i.saved.IsStampCurrent && imageid.IsBound(i.saved.ImageID) {
-			_ = imageid.WriteStamp(memory, i.saved.ImageID, i.saved.ImageID) // It has succeeded in replaceStamp.
-		}
+		i.rewriteStamp(memory)
 	})
+}
+
+// FinishStop implements vmm.ConnectionGuard. A guest without a VGA device can overwrite its stamp.
+// QEMU stops the disks after the vCPUs, and before it saves the memory.
+func (i *instance) FinishStop(memory *guestmem.Memory) {
+	i.driver.read(func() { i.rewriteStamp(memory) })
+}
+
+// canWriteStamp needs the mutex.
+func (i *instance) canWriteStamp() bool {
+	return i.saved.Gate.HasGranted && i.isUsable() && !i.isImageOutdated
+}
+
+// rewriteStamp needs the mutex. It makes the memory confirm only the current id.
+func (i *instance) rewriteStamp(memory *guestmem.Memory) {
+	if i.canWriteStamp() && imageid.IsStamped(i.saved.ImageID) {
+		_ = imageid.WriteStamp(memory, i.saved.ImageID, i.saved.ImageID) // It has succeeded in the replaceStamp that created the stamp.
+	}
 }
 
 // replaceStamp needs the mutex. The memory confirms the old id and the new one, so that the agent can end at any step.

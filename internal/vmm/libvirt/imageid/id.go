@@ -53,6 +53,9 @@ func Advance(id uint64) uint64 {
 // IsBound reports whether the guest's memory can confirm id.
 func IsBound(id uint64) bool { return GetStamp(id) != 0 }
 
+// IsStamped reports whether id is from NewStamped, or from Advance of such an id.
+func IsStamped(id uint64) bool { return id&prefixMask == stampedPrefix }
+
 // GetStamp returns the value that ReadStamps finds in an image with id, or zero if that is unknown.
 func GetStamp(id uint64) uint64 {
 	switch id & prefixMask {

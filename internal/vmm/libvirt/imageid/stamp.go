@@ -14,8 +14,8 @@ import (
 
 // A stamp is three little-endian words: stampMagic and two values, of which either confirms an id.
 const (
-	// stampOffset is in the file of the memory that begins at guest address 0. On a PC, the monochrome
-	// video window covers this RAM, and the firmware's SMRAM ends below it.
+	// stampOffset is in the file of the memory that begins at guest address 0. On a PC, the firmware reserves this
+	// RAM for the monochrome video window, and its SMRAM ends below it. Only a VGA device hides it from the guest.
 	stampOffset = 0xb7fc0
 	stampMagic  = 0x9b5e_27d4_c1f0_6a83
 	wordBytes   = 8
