@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"drainless/internal/store/wire"
@@ -60,4 +61,19 @@ func (e *latencyEstimate) getHedgeDelay() time.Duration {
 func (e *latencyEstimate) getOverdueAge() time.Duration {
 	const deviationFactor, minMarginDivisor = 4, 16
 	return max(e.getHedgeDelay(), e.typicalRead+max(deviationFactor*e.readDeviation, e.typicalRead/minMarginDivisor))
+}
+
+func (l *lane) recordPayloadLatency(latency time.Duration) {
+	l.payloadLatency = moveToward(cmp.Or(l.payloadLatency, latency), latency)
+}
+
+// getOverdueTime also compares op with the second fastest member of its segment. The disk's other reads
+// may all wait for one slow member, and would then keep each other from becoming overdue.
+func (s *session) getOverdueTime(op *operation) time.Duration {
+	lowest, secondLowest := noDeadline, noDeadline
+	for slot := range op.segment.dataSlots.iterate {
+		limit := cmp.Or(hedgeLatencyFactor*op.segment.members[slot].lane.payloadLatency, noDeadline)
+		lowest, secondLowest = min(lowest, limit), min(secondLowest, max(lowest, limit))
+	}
+	return op.sendTime + min(s.latency.getOverdueAge(), max(maxHedgeDelay, secondLowest))
 }

@@ -100,6 +100,9 @@ func (s *session) handleReadReply(op *operation, slot int, reply *wire.Message) 
 	if !storeReadReply(op, slot, reply) {
 		return
 	}
+	if reply.Flags&wire.FlagData != 0 {
+		op.segment.members[slot].lane.recordPayloadLatency(s.now - op.sendTime)
+	}
 	if reply.Flags&wire.FlagData != 0 && reply.Body != nil && reply.Body.Reason != "" {
 		s.handleInconclusiveRead(op, slot, reply)
 		return
@@ -288,7 +291,7 @@ func (s *session) sendHedges(now time.Duration) {
 		for node := queue.getFront(); node != nil; node = queue.getFront() {
 			checkTime := node.operation.hedgeTime
 			if queue == &s.lateReads {
-				checkTime = min(checkTime, node.operation.sendTime+s.latency.getOverdueAge())
+				checkTime = min(checkTime, s.getOverdueTime(node.operation))
 			}
 			if now < checkTime {
 				s.attachment.client.scheduleTick(checkTime)
@@ -306,7 +309,7 @@ func (s *session) checkLateRead(op *operation, now time.Duration) {
 	if needsQuorum {
 		lateSlots = op.getAwaitedSlots()
 	}
-	switch overdueTime := op.sendTime + s.latency.getOverdueAge(); {
+	switch overdueTime := s.getOverdueTime(op); {
 	case now < overdueTime && s.findSilentSlots(op.segment, now)&lateSlots == 0:
 		op.order.unlink()
 		op.hedgeTime = now + maxHedgeCheckInterval

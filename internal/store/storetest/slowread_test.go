@@ -98,3 +98,52 @@ func TestReadOverASlowTailCostsAtMostTwoRoundTrips(t *testing.T) {
 	slices.Sort(latencies)
 	require.Less(t, latencies[readCount*99/100], 2*roundTrip+roundTrip/4)
 }
+
+// During the freeze every read needs the slow member, so the disk's typical latency rises to that member's.
+func TestReadsAvoidASlowMemberAgainAfterAnotherWasFrozen(t *testing.T) {
+	const diskBlocks, blockCount, readInterval = 192, 4, 5 * time.Millisecond
+	for name, isSlow := range map[string]func(*storetest.Packet) bool{
+		"slow node":   func(*storetest.Packet) bool { return true },
+		"slow device": func(packet *storetest.Packet) bool { return packet.Message.Data != nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newCustomFixture(t, storetest.Config{}, diskBlocks, diskBlocks)
+			o := f.coldStart("a")
+			f.waitFor(f.submit(o, newWrite(0, diskBlocks, 1)))
+			var freezeEndTime time.Duration
+			f.observe = func(packet *storetest.Packet) {
+				switch {
+				case packet.To != "a":
+				case packet.From == f.Nodes[2].Name && isSlow(packet):
+					packet.Delay = 500 * time.Millisecond
+				case packet.From == f.Nodes[1].Name:
+					packet.Delay = max(time.Millisecond, freezeEndTime-f.Now())
+				default:
+					packet.Delay = time.Millisecond
+				}
+			}
+			var maxLatency time.Duration
+			startTimes := map[*vdisk.Request]time.Duration{}
+			session, err := o.attachment.Start(vdisk.StartReplay, func(finished []*vdisk.Request) {
+				for _, read := range finished {
+					maxLatency = max(maxLatency, f.Now()-startTimes[read])
+				}
+			})
+			require.NoError(t, err)
+			measureMaxLatency := func() time.Duration {
+				maxLatency = 0
+				for range 4 * time.Second / readInterval {
+					read := newRead(uint64(f.Random.IntN(diskBlocks/blockCount)*blockCount), blockCount)
+					startTimes[read] = f.Now()
+					session.Submit([]*vdisk.Request{read})
+					f.RunFor(readInterval)
+				}
+				return maxLatency
+			}
+			require.Less(t, measureMaxLatency(), 100*time.Millisecond)
+			freezeEndTime = f.Now() + 2*time.Second
+			require.Greater(t, measureMaxLatency(), 400*time.Millisecond)
+			require.Less(t, measureMaxLatency(), 100*time.Millisecond)
+		})
+	}
+}
