@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -95,6 +96,24 @@ func TestDisksOfACopyThatCannotBeAdoptedAreInUse(t *testing.T) {
 			finish(c)
 		})
 	}
+}
+
+func TestFailedMigrationKeepsTheRemedyOfACopyThatCannotBeAdopted(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	createStoppedVM(c)
+	c.MigrateVM("vm", "host-1")
+	backup := c.TakeSnapshot()
+	c.DeleteKeepingDisks("old")
+	coretest.MustCall(c, (*core.Core).AttachDisk, &apiv1.AttachDiskRequest{Name: "vm", DiskName: "old-0"})
+	c.RestoreEtcd(backup)
+	c.Sleep(time.Minute)
+	coretest.MustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm"})
+	getRecord := func() *record.Vm {
+		records := coretest.ListRecords[*record.Vm](c)
+		return records[slices.IndexFunc(records, func(v *record.Vm) bool { return v.Spec.Name == "vm" })]
+	}
+	c.WaitUntil("an attempt has failed", func() bool { return getRecord().FailedAttemptCount > 0 })
+	require.Contains(t, getRecord().Reason, "delete that VM and keep its disks")
 }
 
 func TestFenceOfADetachedDiskStopsNoRestoredVM(t *testing.T) {

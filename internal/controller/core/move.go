@@ -48,6 +48,9 @@ func (c *Core) advanceMove(v *vm) {
 
 func (c *Core) recordMoveFailure(v *vm, failed *attempt) {
 	v.edit().Reason = fmt.Sprintf("the attempt to move to %s failed: %s", failed.Destination, failed.Reason)
+	if owner := c.getOwner(v); owner != nil && c.listShownDisks(v, owner) != nil {
+		c.vmQueue.Push(v) // verifyGrants replaces the reason with the remedy for a copy that cannot be adopted.
+	}
 	v.retryTime = c.clock.Now().Add(c.getBackoff(v.FailedAttemptCount, wave.MaxAttemptBackoff))
 	v.edit().FailedAttemptCount++
 	if move := v.Move; move != nil {
