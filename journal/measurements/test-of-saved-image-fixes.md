@@ -21,7 +21,7 @@ Also, an image that an upgraded host saves within milliseconds of a resume has a
 |---|---|
 | `cold-start-does-not-fence-detaching-disk` | Cut the host off from all store nodes. It then passes. |
 | `restored-confirmation-calls-host-safe`, `restore-replaced-host-kills-vm` | `tools/confirm-records.py`. They then pass. |
-| `power-cut-and-confirmation-saturate-leader` | `vm start-lost --unknown`. Its `store confirm-down` passes. |
+| `power-cut-and-confirmation-saturate-leader` | `vm start-lost --unknown`. It then passes with 200 hosts. |
 
 **Changed tests.** Those of saves, the released source, confirmations, the hook under systemd and stored data are as strict as before. The audit no longer thaws a wrongly confirmed agent, and `TestWronglyConfirmedHostIsFencedAndStopsItsVM` still has a live one. The audit was not run.
 
