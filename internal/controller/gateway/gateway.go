@@ -156,7 +156,11 @@ func (g *Gateway) isIsolated() bool { return time.Since(*g.contactTime.Load()) >
 // Run keeps a link to the leader until ctx ends. It fails if the leader refuses this controller.
 func (g *Gateway) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		leadership, _, termChanged := g.config.GetLeader()
+		leadership, isLive, termChanged := g.config.GetLeader()
+		if lineage := leadership.GetLineage(); isLive && (lineage.GetNeedsRestoreMarks() || lineage.GetNeedsStartPermits()) {
+			// The leader takes no link until it has marked the records. The reconnects of a large fleet would keep it from finishing.
+			g.contactTime.Store(new(time.Now()))
+		}
 		if leadership.Name != "" {
 			err := g.runLink(ctx, leadership, termChanged)
 			if status.Code(err) == codes.FailedPrecondition {

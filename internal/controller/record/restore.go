@@ -9,13 +9,16 @@ import (
 
 const restoredWaveReason = "the controllers' records were restored or confirmed, and may lack its later progress"
 
-// MarkRestored notes in a record from a backup what may have changed since, and reports whether there is any such thing.
+// MarkRestored notes in a record from a backup what may have changed since, and reports whether value must be written.
 func MarkRestored(value Record) bool {
 	switch value := value.(type) {
 	case *Vm:
 		markVMRestored(value)
 	case *Disk:
+		// Disks are most of the records, and a term that ends while it marks them leaves the rest to the next.
+		wasMarked := value.IsRestored && value.MayLackRecoveries && !value.HasAllGrants
 		value.IsRestored, value.MayLackRecoveries, value.HasAllGrants = true, true, false
+		return !wasMarked
 	case *Attempt:
 		wasRequested := value.IsDiscardRequested
 		value.IsDiscardRequested = false
