@@ -1,0 +1,22 @@
+# Does a large fleet's leader keep its term in an outage?
+
+**At 40,000 hosts this is shown only for the core alone, and not for a power cut.** [Those steps](../decisions/bounded-leader-work.md#steps) are short.
+The runs below had real controllers and simulated nodes, on a machine that others used at the same time. Each is one run of `fleetbench`.
+
+| Hosts | CPUs, and the machine's load average | Result |
+|---|---|---|
+| 40,000 | 20, about 120 | The simulator had too little CPU time. Terms ended while the hosts first connected. |
+| 40,000 | 20, 125 to 190 | One term ended while the hosts connected, and four in the backup. Then no controller could lead. It showed [two bugs](../bugs/controller/etcd-stall-deposes-leader.md), and preceded the [fix of the backup](../bugs/controller/backup-range-ends-term.md). |
+| 40,000, with those fixes | 20, 160 to 175 | Two terms ended while the hosts connected, and two in the backup. The run was stopped. |
+| 10,000 | 20, about 125 | No term ended in `backup` (13 s), `upgrade` (51 s) or `dead-stores` (128 s). The slowest answers took 0.2, 0.2 and 2.1 s. `power-cut` showed [a bug](../bugs/controller/confirmation-leaves-fleet-without-leader.md). |
+| 3,000, with that fix | 5, about 170 | `power-cut` lost no term. All nodes were connected after 32 s, and 45,000 VMs ran 122 s after the command. |
+
+`upgrade` restarts one build. No run had a controller of 0.4.0.
+
+## What stands in the way
+
+**CPU time, in the third run.** The machine was under 1% idle. Over 10 s, each controller's threads ran for 18 to 25 s and waited for a CPU for 33 to 55 s.
+A trace of one controller had about 3,000 runnable goroutines on average, many of them the writers of streams. The renewal of a term and Raft's heartbeats wait in the same queue, so a controller that lacks CPU time loses its term.
+Whether 40,000 hosts lose a term on an idle machine is not known. The run for that is `-steps backup,upgrade,dead-stores,power-cut`.
+
+**Memory after a power cut.** Each unverified segment has a group of its own. At 3,000 hosts the leader grew from 0.9 to 2.1 GiB, and etcd's file from 162 to 567 MiB. In proportion, 40,000 hosts would add 16 GiB to the leader, and need 7.4 GiB in etcd.
