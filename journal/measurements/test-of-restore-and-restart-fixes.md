@@ -1,0 +1,24 @@
+# A test of the later fixes of restores and restarts
+
+A model that had not written them tested ad7fd9cc, 1956a493, 624f3800, 00dfc4a4, 81a19c11 and fa522434 on real processes, with four shared CPUs.
+
+**Found and fixed:** [pending-detach-boots-unremovable-disk](../bugs/controller/pending-detach-boots-unremovable-disk.md), [restored-stall-names-wrong-remedy](../bugs/store/restored-stall-names-wrong-remedy.md) and [failed-migration-hides-adoption-remedy](../bugs/controller/failed-migration-hides-adoption-remedy.md). None loses data.
+
+| Run | Result |
+|---|---|
+| `TestRandomCallsAndRestores`, 14,000 seeds from 4006500, at eb75bc2e | 13,999 passed. Seed 4015974 is the third bug, and passes with its fix, as do the 400 from 4015865. Of the passes, 5,074 are counted from the verbose logs of two processes that were stopped for their memory. |
+| The 25 scripts of the group `restore` | 23 passed unchanged. A copy of `restore-frees-disks-of-running-vm` passed with a further first disk. A copy of `power-cut-and-confirmation-saturate-leader` passed with `--unknown`, in 95 s of 100. |
+| `make test-systemd` | Passed. An earlier run was killed while it built the packages, on saturated CPUs. |
+| Random commands around six restores with late nodes, and around four more after a rolling upgrade from 0.4.0 | Passed, with the CLI of 0.4.0 for `vm attach` while the controller was of that release. In an earlier run a stopped agent got SIGHUP when the tester's shell ended. |
+
+**What held.** Starts, migrations, snapshots and resizes after a restore, with a dead or wiped store node. Three orderly restarts beside a dead machine, and the documented steps after the marker was removed. A confirmation with one empty store node. A restore of a backup of 0.4.0. A fenced detachment beside a frozen store node, and after `disk recover`.
+
+**Costs seen.** A guest stalls until `store confirm-down` if one store node is dead since before the restore, and another has restarted since the backup and restarts again. On 0.4.0 it continues. One restart after the restore alone causes no stall. A detachment beside a frozen store node took 11 s.
+
+**Changed tests.** Five of the six are as strict. The generator's final remedy resolves an unresolvable migration if its destination has ever rebooted, also before the attempt, or if it has no recorded destination and any host has. That is wider than its one seed needed.
+
+**Leads, from reading only.**
+- `--runtime-directory` of a controller is not checked for tmpfs, unlike a host's. On a disk, a rollback can bring the marker back.
+- `ConfirmConfigurations` omits an absent voter that joined after the backup, since its record awaits no incarnation.
+- A second restore or confirmation makes `WasEnabledInBackup` true for a VM that is still stale from a backup of 0.4.0.
+- The search for a variables disk of 0.4.0 was not run with real guests.
