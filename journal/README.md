@@ -87,6 +87,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The grant of a cancelled migration blocks an adoption](bugs/controller/cancelled-migration-blocks-adoption.md)
 - [A cold start did not fence a disk whose detachment was pending](bugs/controller/cold-start-does-not-fence-detaching-disk.md)
 - [A confirmation of current records kept `--auto-restart` VMs down](bugs/controller/confirmation-disables-auto-restart.md)
+- [A confirmation left a fleet of 10,000 hosts without a leader for five minutes](bugs/controller/confirmation-leaves-fleet-without-leader.md)
 - [A controller whose etcd failed did not log why](bugs/controller/controller-exits-without-cause.md)
 - [A controller that cannot name a joint version confirmed its source](bugs/controller/controller-lacks-joint-version.md)
 - [Replacing a controller at a new address ended the quorum](bugs/controller/controller-replaced-at-new-address.md)
@@ -115,6 +116,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A follower kept its cache across a restore of an external etcd](bugs/controller/external-etcd-restore-splits-records.md)
 - [An external etcd's own restore killed a running VM](bugs/controller/external-etcd-snapshot-kills-running-vm.md)
 - [`vm attach` reported success if the VM ended meanwhile](bugs/controller/failed-attach-exits-with-zero.md)
+- [A failed migration hid the remedy of a copy that cannot be adopted](bugs/controller/failed-migration-hides-adoption-remedy.md)
 - [A change of leader cancelled a start that followed a restore](bugs/controller/failover-cancels-start-after-restore.md)
 - [A change of leader dropped a stop that followed a restore](bugs/controller/failover-drops-stop-after-restore.md)
 - [A placement was refused when a follower failed](bugs/controller/follower-failure-refuses-placement.md)
@@ -162,6 +164,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A start waited for an import that it prevented](bugs/controller/pending-start-blocks-import.md)
 - [After a power cut and a confirmation, the disks of lost VMs saturated the leader](bugs/controller/power-cut-and-confirmation-saturate-leader.md)
 - [A backup from before an upgrade turned off the holder check](bugs/controller/pre-upgrade-backup-skips-holder-check.md)
+- [A proxy in front of a dead host blocks its confirmation](bugs/controller/proxy-blocks-host-confirmation.md)
 - [The wait for a silent controller ended at its first refused connection](bugs/controller/rebooted-machine-ends-election-delay.md)
 - [A renewed certificate never reached an external etcd](bugs/controller/renewal-misses-external-etcd.md)
 - [A leader that a restore had replaced booted a deleted VM on a reused disk](bugs/controller/replaced-leader-adopts-higher-term.md)
@@ -302,10 +305,12 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A failed move named neither the hook's refusal nor libvirt's error](bugs/libvirt/failed-move-hides-its-cause.md)
 - [A failed restore made the saved image unrestorable](bugs/libvirt/failed-restore-outdates-image.md)
 - [A domain with pages of 1 GiB got no request served](bugs/libvirt/gigabyte-pages-stop-disks.md)
+- [A guest that wrote to the video window lost its saved image](bugs/libvirt/guest-overwrites-stamp.md)
 - [An image stayed current after its guest had run without a lease request](bugs/libvirt/image-outlasts-resume-without-lease.md)
 - [`libvirt import` copied the disks of a running domain](bugs/libvirt/import-accepts-running-domain.md)
 - [`libvirt import` dropped a disk's serial number and limits silently](bugs/libvirt/import-drops-serial-and-iotune.md)
 - [After a crash of the agent, an older image with the latest XML ran on newer disks](bugs/libvirt/k2-older-image-runs-after-agent-crash.md)
+- [A lease that libvirt no longer waited for stranded a migrating guest](bugs/libvirt/late-lease-strands-source.md)
 - [A restart of libvirtd killed a domain whose stop waited for a frozen agent](bugs/libvirt/libvirtd-restart-under-frozen-agent-kills-domain.md)
 - [A crash of the agent before its reply to the hook outdated a saved image](bugs/libvirt/lost-reply-turns-restore-into-boot.md)
 - [A migration of a stopped guest crashed QEMU 11.1 after a restart of the agent](bugs/libvirt/migration-after-agent-restart-crashes-qemu.md)
@@ -545,6 +550,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A snapshot made a node with a damaged log delete the last intact copy of a block](bugs/store/snapshot-empties-last-intact-copy.md)
 - [A segment whose snapshots held more than its size was rebalanced without end](bugs/store/snapshots-make-moves-endless.md)
 - [A source that is rolled back to before a joint version](bugs/store/source-rolled-back-before-joint-version.md)
+- [After a short stall, reads wait for a slow replica for as long as it is slow](bugs/store/stall-ends-hedging-of-slow-replica.md)
 - [A start that was stopped before its guest ran made the disk's positions inexact](bugs/store/stopped-start-loses-exact-positions.md)
 - [`store remove` ignored disks without a record](bugs/store/store-remove-ignores-orphans.md)
 - [Transient read errors made a recovery overwrite intact blocks](bugs/store/transient-read-error-loses-blocks.md)
@@ -840,6 +846,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [What the fixes of release 0.3.0 cost](measurements/costs-of-0.3.0.md)
 - [The first steps for line rate and storms](measurements/first-speed-steps.md)
+- [Does a large fleet's leader keep its term in an outage?](measurements/fleet-outages.md)
 - [The control plane at 40,000 hosts](measurements/fleet-scale.md)
 - [The controllers with the real fleet's disks](measurements/full-fleet.md)
 - [Measuring a migration's I/O stall in production](measurements/io-stall.md)
@@ -859,10 +866,14 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The regression scripts, the audits and the long simulation](measurements/regression-scripts.md)
 - [Runs on separate machines](measurements/separate-machines.md)
 - [A test of the fixes to the agent, exports and revocations](measurements/test-of-agent-and-tools-fixes.md)
+- [A test of the controller's changes for large fleets](measurements/test-of-fleet-fixes.md)
 - [A test of the fixes to libvirt domains and saved images](measurements/test-of-libvirt-fixes.md)
+- [Test of the overload fixes](measurements/test-of-overload-fixes.md)
 - [A test of the fixes to pauses, clones, zero runs and the start of attempts](measurements/test-of-pause-fixes.md)
 - [Test of the restart fixes](measurements/test-of-restart-fixes.md)
+- [A test of the later fixes of restores and restarts](measurements/test-of-restore-and-restart-fixes.md)
 - [A test of the fixes to restores, disk lists and snapshot manifests](measurements/test-of-restore-fixes.md)
+- [A test of the stamp, the frozen source, the frozen agent and the wait for voters](measurements/test-of-saved-image-fixes.md)
 - [Test of the store's fixes](measurements/test-of-store-fixes.md)
 - [A test of the fixes to waves](measurements/test-of-waves-fixes.md)
 - [Tests failed under the race detector on a slow machine](measurements/tests-on-a-slow-machine.md)
