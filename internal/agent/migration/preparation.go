@@ -13,6 +13,8 @@ const (
 	idleTimePerPreparation = 30 * time.Millisecond
 	// maxPreparationInterval keeps a host without idle time from delaying its attempts indefinitely.
 	maxPreparationInterval = 250 * time.Millisecond
+	// preparationBurstCount attempts can start at once after an interval without any.
+	preparationBurstCount = 4
 )
 
 // preparationGate starts a host's attempts at a rate that is proportional to the idle share of its CPUs.
@@ -25,6 +27,8 @@ type preparationGate struct {
 	// lastStartTime is that of the latest attempt, and lastIdleTime the result of readIdleTime then.
 	lastStartTime time.Time
 	lastIdleTime  time.Duration
+	// savedTurnCount is the number of attempts that may start without a wait.
+	savedTurnCount int64
 }
 
 func newPreparationGate(readIdleTime func() (time.Duration, error)) *preparationGate {
@@ -40,8 +44,10 @@ func (g *preparationGate) waitForTurn(ctx context.Context) error {
 	for {
 		idleTime, err := g.readIdleTime()
 		elapsed, gainedIdleTime := time.Since(g.lastStartTime), idleTime-g.lastIdleTime
-		if err != nil || gainedIdleTime >= idleTimePerPreparation || elapsed >= maxPreparationInterval {
+		turnCount := g.savedTurnCount + int64(max(gainedIdleTime/idleTimePerPreparation, elapsed/maxPreparationInterval))
+		if err != nil || turnCount > 0 {
 			g.lastStartTime, g.lastIdleTime = time.Now(), idleTime
+			g.savedTurnCount = max(0, min(turnCount, preparationBurstCount)-1)
 			return nil
 		}
 		// Idle CPUs need the missing time. The samples of busy ones become rarer, since each costs CPU time.
