@@ -255,6 +255,10 @@ func (o *outgoing) copyBulk(ctx context.Context, c *pageCopy, sentCount, freeCou
 			freeCount, err = o.countFreePages(ctx, c)
 		}
 	}
+	// QEMU can name most of the first round during one slow send. The permit is unchanged, so those pages also precede the sync.
+	if _, pass, _ := o.instance.migration.getState(); err == nil && pass <= 1 {
+		_, err = o.sendAnnouncedPages(ctx, c)
+	}
 	return err
 }
 

@@ -3,7 +3,9 @@ package qemu
 import (
 	"bytes"
 	"errors"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +65,32 @@ func TestPagesThatAreNamedDuringABatchAreSentInTheNext(t *testing.T) {
 	require.Len(t, sentIndexes, firstBatchCount)
 	require.NoError(t, c.sendDirtyPages(t.Context(), c.sender.Send))
 	require.Equal(t, []uint64{lastIndex}, sentIndexes[firstBatchCount:])
+}
+
+func TestFirstRoundNeedsNoComparisonWhenQEMUIsAheadOfTheSender(t *testing.T) {
+	const memoryBytes, firstBatchCount = 4 << 20, 100
+	i, q := newScriptedInstance(t)
+	require.NoError(t, i.EndMigration(t.Context()))
+	o, err := createOutgoing(t.Context(), i, nil)
+	require.NoError(t, err)
+	defer o.stream.Load().Close()
+	q.mutex.Lock()
+	q.status, q.remainingBytes = "active", 0
+	q.mutex.Unlock()
+	memory, reader := bytes.Repeat([]byte{1}, memoryBytes), newMultifdReader(memoryBytes)
+	// QEMU names all other pages while the first batch is being sent.
+	stream := observedStream{onChunk: sync.OnceFunc(func() { reader.dirtyLog.Mark(firstBatchCount*pageBytes, memoryBytes-firstBatchCount*pageBytes) })}
+	var observedIndexes []uint64
+	c := &pageCopy{
+		stream: stream, reader: reader, mapping: &guestMapping{bytes: memory}, ackTime: time.Now().Add(time.Hour),
+		sender: pages.NewSender(stream, memory, pages.SenderConfig{}), batch: guestmem.NewDirtyLog(memoryBytes),
+		observePage: func(index uint64, _ []byte) { observedIndexes = append(observedIndexes, index) },
+	}
+	reader.dirtyLog.Mark(0, firstBatchCount*pageBytes)
+	reader.announcedCount = firstBatchCount
+	require.NoError(t, o.copyBulk(t.Context(), c, 0, memoryBytes/pageBytes))
+	reader.dirtyLog.Mark(7*pageBytes, pageBytes)
+	_, err = o.sendAnnouncedPages(t.Context(), c)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{7}, observedIndexes)
 }
