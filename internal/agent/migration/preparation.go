@@ -13,7 +13,7 @@ const (
 	idleTimePerPreparation = 30 * time.Millisecond
 	// maxPreparationInterval keeps a host without idle time from delaying its attempts indefinitely.
 	maxPreparationInterval = 250 * time.Millisecond
-	// preparationBurstCount attempts can start at once after an interval without any.
+	// preparationBurstCount bounds the turns that a host saves while it starts no attempt.
 	preparationBurstCount = 4
 )
 

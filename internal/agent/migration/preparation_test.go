@@ -14,13 +14,15 @@ import (
 	"drainless/internal/testing/virtualtime"
 )
 
-// newGateWithIdleShare returns a gate whose first attempt has just started.
+// newGateWithIdleShare returns a gate whose first preparationBurstCount attempts have just started.
 func newGateWithIdleShare(t *testing.T, idleShare float64) *preparationGate {
 	bootTime := time.Now().Add(-time.Hour)
 	gate := newPreparationGate(func() (time.Duration, error) {
 		return time.Duration(idleShare * float64(time.Since(bootTime))), nil
 	})
-	require.Zero(t, measureGateDelay(t, gate))
+	for range preparationBurstCount {
+		require.Zero(t, measureGateDelay(t, gate))
+	}
 	return gate
 }
 
@@ -44,12 +46,18 @@ func TestAttemptsStartAtARateProportionalToTheIdleTime(t *testing.T) {
 	})
 }
 
-func TestEarlierIdleTimeStartsOnlyOneAttempt(t *testing.T) {
+func TestIntervalWithoutAttemptsSavesABoundedNumberOfTurns(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		gate := newGateWithIdleShare(t, 1)
-		time.Sleep(time.Minute)
-		require.Zero(t, measureGateDelay(t, gate))
-		require.Equal(t, idleTimePerPreparation, measureGateDelay(t, gate))
+		for idleShare, turnInterval := range map[float64]time.Duration{1: idleTimePerPreparation, 0: maxPreparationInterval} {
+			for _, intervalCount := range []int{1, 2, preparationBurstCount, 1000} {
+				gate := newGateWithIdleShare(t, idleShare)
+				time.Sleep(time.Duration(intervalCount) * turnInterval)
+				for range min(intervalCount, preparationBurstCount) {
+					require.Zero(t, measureGateDelay(t, gate), "idle share %v, %d intervals", idleShare, intervalCount)
+				}
+				require.Equal(t, turnInterval, measureGateDelay(t, gate), "idle share %v, %d intervals", idleShare, intervalCount)
+			}
+		}
 	})
 }
 
