@@ -49,7 +49,7 @@ On 6 cores, in one run each, `paced.yaml` took 79 s before and 85 after, and `br
 
 `full-host.yaml` took 4.87 s before and 4.98 after, and its stall p99 fell from 21 to 17 ms, in one run each on 32 cores.
 
-**Cost.** Attempts start at least 30 ms apart, and 250 ms apart on a host whose guests use every CPU. With the limit of 500 ms, `host-full-queues.yaml` without `synchronized` took 40 s instead of 22 on 6 saturated cores, which is why it is 250.
+**Cost.** After [the first four](#a-host-saves-four-turns), attempts start at least 30 ms apart, and 250 ms apart on a host whose guests use every CPU. With the limit of 500 ms, `host-full-queues.yaml` without `synchronized` took 40 s instead of 22 on 6 saturated cores, which is why it is 250.
 
 | Other option | Judgment |
 |---|---|
@@ -59,6 +59,25 @@ On 6 cores, in one run each, `paced.yaml` took 79 s before and 85 after, and `br
 | Postponed collections and teardowns for ordinary drains | Their attempts no longer coincide, and the target is met without them. Not built. |
 
 The source does not see its destination's CPUs. There, two launches run at a time, and [handshakes are bounded](../bugs/store/handshake-burst-delays-requests.md).
+
+## A host saves four turns
+
+With one turn at a time, `noisy-neighbour.yaml` took half as long again. Its bulk loads leave no idle time, so each round's four attempts started up to 250 ms apart.
+A host now saves up to four turns while it starts no attempt. The sustained rate is the same. Each cell has three runs on 32 cores. The builds of a row alternated, except for `noisy-neighbour` with four turns. That and both storms ran on a VM whose first two rounds were disturbed.
+
+| | 49cfade5 | One turn, f4b481d4 | No wait | **Four turns** |
+|---|---|---|---|---|
+| `noisy-neighbour`, s | 5.5, 6.3, 5.3 | 9.0, 8.2, 8.7 | 6.4, 6.3, 6.1 | 6.7, 5.9, 5.5 |
+| Its commit p99, ms | 11.8, 11.8, 11.3 | 10.9, 9.8, 9.7 | 11.3, 11.3, 10.3 | 13.1, 11.5, 10.8 |
+| `storm-large-disks` without `synchronized`: over 200 ms | | 0, 0, 0 | | 0, 0, 0 |
+| Its longest request, ms | | 118, 93, 103 | | 106, 131, 98 |
+| A quarter of it on 6 of the cores: over 200 ms | | 0, 92, 0 | 314, 0, 163 | 0, 6, 0 |
+| `many-to-few`: over 200 ms | 22,452; 28,030; 24,241 | 0, 0, 0 | | 0, 0, 0 |
+| Its `duration_s`, with the reboot | 10.0, 10.0, 10.0 | 11.6, 10.7, 10.0 | | 10.7, 10.3, 10.0 |
+
+The quarters ran side by side on separate cores, and one with two turns had 0, 0 and 0. The one turn of `many-to-few` is the final code with that constant changed. Without load slots, `noisy-neighbour` took 8.7 s in one run, so they were not the cause.
+
+**Cost.** The commit p99 gives back the 1 ms that the slower wave had gained.
 
 ## What stands in the way
 

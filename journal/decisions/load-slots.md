@@ -46,7 +46,7 @@ Commit 802a4790, which also has [the shared window](fan-in.md), on 32 vCPUs. The
 
 ## Open: the clients of Linux guests
 
-`four-to-one-linux` has not run: the guest's image did not build on the idle machine. A smaller copy with two TCG guests ran on 8 vCPUs of a machine with a load of 60 to 145.
+Before `four-to-one-linux` ran on an idle machine, a smaller copy with two TCG guests ran on 8 vCPUs of a machine with a load of 60 to 145.
 No disk request took 200 ms, but **the guests' clients still timed out**, and more often than before:
 
 | | Runs with a timeout | Longest client request, ms | Longest `stop` phase in the last four runs, ms |
@@ -59,4 +59,20 @@ A younger attempt's rounds are slower now, which may leave more pages to compare
 
 One commit with and without the bound, alternating, had timeouts in 5 of 6 runs against 2 of 6, so **the slots contribute**. A channel now ranks as a stream for 4 MiB after each
 acknowledgement, which covers QEMU's last batches. Six later runs, not alternating, then had one timeout, with longest requests of 117 to 218 ms.
-Five of them still had a pause of 82 to 101 ms, which is unexplained and close to the default `--max-pause`. The next step is a trace of QEMU's stop in that scenario, on idle CPUs.
+Five of them still had a pause of 82 to 101 ms, which is over the default `--max-pause`.
+
+The guess was wrong: the pages were [those of the first round](../bugs/qemu/tcg-first-round-compared.md), which a slower destination exposed more often.
+The whole scenario then ran on 32 idle vCPUs, with the packages of [real guests](../../docs/development/real-guests.md) installed. Each run migrates four TCG guests. † marks a run whose vCPUs waited for over 15 s, with the other scenarios of its turn.
+
+| | 49cfade5 | f4b481d4, alternating with it | With that fix and [saved turns](handoff-cpu-time.md#a-host-saves-four-turns), on two other VMs |
+|---|---|---|---|
+| Migrations with a client timeout | 1†, 1, 1 | 0†, 1, 0 | 2†, 1†, 1; 0†, 0, 0 |
+| Longest client request, ms | 302, 249, 224 | 198, 230, 133 | 223, 224, 249; 199, 153, 176 |
+| Longest pause, ms | 131, 50, 51 | 52, 82, 53 | 57, 31, 47; 25, 26, 22 |
+| Longest disk request, ms | 162, 203, 79 | 44, 32, 32 | 54, 30, 33; 31, 33, 34 |
+| `duration_s` | 7.4, 7.4, 6.7 | 7.4, 7.0, 6.6 | 8.2, 6.7, 6.7; 6.7, 6.7, 6.3 |
+
+The last three runs also have the commits up to 284f7251. So the slots are no regression on idle CPUs, but **4 of 24 migrations still had a client timeout**, and the fix has not measurably lowered that share.
+
+In the undisturbed run with 249 ms, the longest pause was 47 ms, of which 26 passed inside QEMU before its `STOP` event, and the longest gap in a heartbeat was 123 ms. Most of a client's wait therefore follows the resume.
+The likely cause is TCG translating the guest's code again while the wave uses all CPUs. That was not traced, and KVM guests were not measured. No test shows it, since it takes a latency on an idle machine.

@@ -15,4 +15,4 @@
 
 **Tests.** `loadslots_test.go` and `fanin_test.go` in `internal/agent/migration`, and `destination_test.go` in `internal/agent/pacer`.
 
-**Open.** The clients of migrating Linux guests [still time out on a saturated machine](../../decisions/load-slots.md#open-the-clients-of-linux-guests), and were not measured on an idle one.
+**Open.** The clients of migrating Linux guests [still time out in some waves](../../decisions/load-slots.md#open-the-clients-of-linux-guests), though in fewer than on 49cfade5.
