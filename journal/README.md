@@ -5,6 +5,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 ## bugs/agent
 
 - [A destination whose agent had restarted in pre-copy still blocked cold starts](bugs/agent/agent-restart-leaves-grant-unanswered.md)
+- [A busy host starts a few attempts one by one](bugs/agent/attempts-start-late-on-a-busy-host.md)
 - [One VM's bulk writes cut all pre-copies of its host to about 20 MiB/s](bugs/agent/bulk-writer-starves-precopy.md)
 - [Cancelling a failed attempt ignored its retry](bugs/agent/cancel-ignores-open-retry.md)
 - [`migration cancel` succeeded for a VM that had moved or was lost](bugs/agent/cancel-of-abandoned-attempt-succeeds.md)
@@ -399,6 +400,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A suspended guest did not have a disk that `vm attach` had given it](bugs/qemu/suspended-guest-misses-attached-disk.md)
 - [QEMU 10.0 aborted the boot of a TCG guest](bugs/qemu/tcg-boot-aborts-on-10-0.md)
 - [A busy TCG guest pauses for longer than `--max-pause`](bugs/qemu/tcg-comparison-exceeds-max-pause.md)
+- [A slow destination lengthens a TCG guest's pause](bugs/qemu/tcg-first-round-compared.md)
 - [A TCG guest with one vCPU lost a kick](bugs/qemu/tcg-one-vcpu-loses-notification.md)
 - [TCG's padding stalls a guest at the start of a migration](bugs/qemu/tcg-padding-stall.md)
 - [A migration of a TCG guest lost stores to its memory](bugs/qemu/tcg-stale-page-on-11-1.md)
@@ -445,7 +447,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Without a spare node, `store abandon` did not end the wait for a damaged block](bugs/store/abandon-without-spare-keeps-waiting.md)
 - [Moves that waited for an absent host stopped the rebuilds of other disks](bugs/store/blocked-moves-stop-other-rebuilds.md)
 - [Store nodes on btrfs exited at half of their capacity](bugs/store/btrfs-enospc-crash-loop.md)
-- [Links that are 80% used recover late from a store node's restart or freeze](bugs/store/busy-links-recover-late.md)
+- [Links that are 80% used recover late from a scan, or a store node's restart or freeze](bugs/store/busy-links-recover-late.md)
 - [A node that had missed a discard and new writes filled up in its catch-up](bugs/store/catch-up-fills-node-before-discards.md)
 - [The periodic catch-up keeps a slow store node slow](bugs/store/catch-up-keeps-slow-node-slow.md)
 - [A clone of a snapshot from before a discard filled the store](bugs/store/clone-of-trimmed-disk-fills-store.md)
@@ -560,6 +562,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A replica that nothing could reach counted as healthy](bugs/store/unreachable-replica-is-healthy.md)
 - [An unreadable parity page kept a node from starting](bugs/store/unreadable-parity-page-blocks-start.md)
 - [A disk that was never used was not rebuilt while any host was disconnected](bugs/store/unused-disk-waits-for-any-host.md)
+- [Useless hedges fill a host's busy link in a burst](bugs/store/useless-hedges-fill-busy-link.md)
 - [A destination that had lost the store during pre-copy got the VM](bugs/store/vm-trapped-on-host-without-store.md)
 - [Overwrites behind a waiting replay filled the store nodes](bugs/store/waiting-replay-fills-store.md)
 - [A wipe during a removal by 58714f6 stalled a disk](bugs/store/wipe-during-old-removal-stalls-disk.md)

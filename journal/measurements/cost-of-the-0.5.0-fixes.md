@@ -18,7 +18,7 @@ Each bug's entry has its own cost. These are the ones that a user can notice. Ex
 | `host confirm-down` asks the store and the agent | Up to 7.5 s beside a silent connection, and 1.5 s more for a host without power. |
 | The stop record's marker on tmpfs | Beside a dead machine, a controller's reboot needs an operator, as in 0.4.0. |
 | Distrust of restored records | A store node that has restarted since the backup waits for a voter that has not reported, or for its `store confirm-down`. |
-| [Attempts start with idle CPU time](../decisions/handoff-cpu-time.md) | A saturated host starts four attempts a second. |
+| [Attempts start with idle CPU time](../decisions/handoff-cpu-time.md) | A saturated host starts four attempts at once, and then four a second. |
 | The queue of clones | A small clone can wait behind large ones. |
 | Paged zero runs | A read in a chunk with 16 or more discards may need an index page. |
 | [Followers keep the indexes](../decisions/follower-indexes.md) | A follower needs nearly the leader's memory. |

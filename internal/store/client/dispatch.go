@@ -137,6 +137,9 @@ func (s *session) retireOperation(op *operation) {
 	}
 	if op.kind == wire.KindRead {
 		s.attachment.client.readBudget.recordCompletion(op.blockCount)
+		if op.hedged != 0 && op.hedged&op.dataAnswered == 0 {
+			s.attachment.client.readBudget.recordUselessHedge(op.blockCount)
+		}
 	}
 	s.latency.recordSample(op.kind, s.now-op.sendTime)
 	// A member that has refused the write copies it from its peers.

@@ -33,6 +33,8 @@ type operation struct {
 	omitted slotSet
 	// dataRequested and dataAnswered track the payload of a read.
 	dataRequested, dataAnswered slotSet
+	// hedged are the members that were asked for the payload at the budget's expense.
+	hedged slotSet
 	// repeated has the members in dataAnswered that a read asks again. Their replies count meanwhile.
 	repeated slotSet
 
@@ -143,7 +145,7 @@ func (t *operationTable) freeIfUnqueued(op *operation) {
 	}
 	op.id += 1 << 32
 	op.isActive, op.isFinished, op.isRedundant, op.isLost = false, false, false, false
-	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered, op.repeated = 0, 0, 0, 0, 0, 0
+	op.answered, op.deferred, op.omitted, op.dataRequested, op.dataAnswered, op.hedged, op.repeated = 0, 0, 0, 0, 0, 0, 0
 	op.withheld, op.refused = 0, 0
 	t.free = append(t.free, op)
 }

@@ -277,7 +277,7 @@ func (s *session) askOmittedMember(op *operation, now time.Duration) {
 	op.order.unlink()
 	if op.answered != 0 {
 		op.segment.avoidMembers(op.segment.dataSlots&^(op.omitted|op.answered), now)
-		if op.dataAnswered == 0 && s.permitHedge(op, now) {
+		if op.dataAnswered == 0 && s.permitHedge(op, op.omitted.getFirst(), now) {
 			op.dataRequested |= op.omitted
 		}
 	}
@@ -329,9 +329,9 @@ func (s *session) checkLateRead(op *operation, now time.Duration) {
 func (s *session) requestAnotherPayload(op *operation, now time.Duration) {
 	op.order.unlink()
 	op.segment.avoidMembers(op.dataRequested&^op.dataAnswered, now)
-	if unasked := op.segment.dataSlots &^ op.dataRequested; unasked != 0 && s.permitHedge(op, now) {
+	unasked := op.segment.dataSlots &^ op.dataRequested
+	if slot := cmp.Or(unasked&op.answered, unasked).getFirst(); unasked != 0 && s.permitHedge(op, slot, now) {
 		testhook.MarkBranch("client.hedged-read")
-		slot := cmp.Or(unasked&op.answered, unasked).getFirst()
 		op.dataRequested.add(slot)
 		op.omitted &^= 1 << slot
 		op.sendTime = now

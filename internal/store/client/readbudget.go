@@ -14,6 +14,8 @@ const (
 	// creditPerExtraBlock completed blocks earn one extra block.
 	creditPerExtraBlock = 10
 	maxExtraBlocks      = 2048
+	// A hedge that the first payload overtakes costs uselessHedgeFactor times as much again: both may share one full link.
+	uselessHedgeFactor = 9
 	// extraBlockInterval earns one block without a completion. It is long, because it adds up over a store node's hosts.
 	extraBlockInterval = 16 * time.Millisecond
 	// hedgeReserveBlocks is the part of the budget that only overdue reads may spend.
@@ -35,6 +37,10 @@ func (b *payloadBudget) addCredit(credit int64) {
 }
 
 func (b *payloadBudget) recordCompletion(blockCount uint32) { b.addCredit(int64(blockCount)) }
+
+func (b *payloadBudget) recordUselessHedge(blockCount uint32) {
+	b.spentCredit.Add(min(uselessHedgeFactor*int64(blockCount), maxExtraBlocks) * creditPerExtraBlock)
+}
 
 // spendBlocks succeeds while more than reserveBlocks are left, so that a read of any size can pass.
 func (b *payloadBudget) spendBlocks(blockCount, reserveBlocks int64, now time.Duration) bool {
@@ -62,11 +68,17 @@ func (s *session) permitRedundantRead(op *operation) bool {
 		budget.spendBlocks((vdisk.ReplicaCount-1)*int64(op.blockCount), hedgeReserveBlocks, s.now)
 }
 
-// permitHedge reports whether op, which is overdue, may request one more payload. That is free
+// permitHedge reports whether op, which is overdue, may request the payload of the member in slot too. That is free
 // if every member that owes the payload is disconnected or silent, since such a member fills no link.
-func (s *session) permitHedge(op *operation, now time.Duration) bool {
-	return op.dataRequested&^op.dataAnswered&^s.findSilentSlots(op.segment, now) == 0 ||
-		s.attachment.client.readBudget.spendBlocks(int64(op.blockCount), 0, now)
+func (s *session) permitHedge(op *operation, slot int, now time.Duration) bool {
+	if op.dataRequested&^op.dataAnswered&^s.findSilentSlots(op.segment, now) == 0 {
+		return true
+	}
+	isPermitted := s.attachment.client.readBudget.spendBlocks(int64(op.blockCount), 0, now)
+	if isPermitted {
+		op.hedged.add(slot)
+	}
+	return isPermitted
 }
 
 // findSilentSlots returns the members that are disconnected, or have answered no session of the host for longer than a read takes.

@@ -70,3 +70,32 @@ func TestFrozenReplicaDelaysNoReadOfADeepQueue(t *testing.T) {
 	f.RunFor(20 * time.Millisecond)
 	require.False(t, slices.ContainsFunc(reads, func(read *vdisk.Request) bool { return !f.finished[read] }))
 }
+
+func TestHedgesThatArriveTooLateBecomeRare(t *testing.T) {
+	const diskBlocks, blockCount, lateBlockCount, readCount = 3072, 64, 65, 4000
+	f := newCustomFixture(t, storetest.Config{}, diskBlocks, diskBlocks)
+	o := f.coldStart("a")
+	for block := 0; block < diskBlocks; block += blockCount {
+		f.write(o, uint64(block), 1)
+	}
+	payloadCount := 0
+	f.observe = func(packet *storetest.Packet) {
+		if data := packet.Message.Data; data != nil && f.GetNode(packet.To) == nil {
+			payloadCount++
+			// Every member is as late, as in a burst on the host's link.
+			if len(data.Bytes) == lateBlockCount*vdisk.BlockBytes {
+				packet.Delay = 100 * time.Millisecond
+			}
+		}
+	}
+	for index := range readCount {
+		size := blockCount
+		if index%20 == 0 {
+			size = lateBlockCount
+		}
+		f.submit(o, newRead(uint64(f.Random.IntN(diskBlocks/blockCount-1)*blockCount), size))
+		f.RunFor(2 * time.Millisecond)
+	}
+	f.RunFor(time.Second)
+	require.InEpsilon(t, readCount, payloadCount, 0.025)
+}

@@ -355,5 +355,11 @@ func TestScanEndsOnNodesWhoseCPUsAreBusyWithWrites(t *testing.T) {
 func TestCatchUpOverBusyLinksEndsInTime(t *testing.T) {
 	t.Parallel()
 	const restartIndex, seed = 4, 21
-	knownissue.ExpectFailure(t, "busy-links-recover-late", checkOverloadEnds(t, resourceLinks, restartIndex, seed))
+	require.NoError(t, checkOverloadEnds(t, resourceLinks, restartIndex, seed))
+}
+
+func TestScanOverBusyLinksEndsInTime(t *testing.T) {
+	t.Parallel()
+	const scanIndex, seed = 1, 23
+	knownissue.ExpectFailure(t, "busy-links-recover-late", checkOverloadEnds(t, resourceLinks, scanIndex, seed))
 }

@@ -1,4 +1,4 @@
-# Links that are 80% used recover late from a store node's restart or freeze
+# Links that are 80% used recover late from a scan, or a store node's restart or freeze
 
 **Found by** `TestOverloadEndsAfterItsCause`, in 2 of 375 cases. It was not tried on real processes.
 
@@ -9,4 +9,6 @@ In the restart it also copied 6,800 blocks for disks of 4,608, so the two peers 
 
 **Open.** Steering reads earlier made it much worse ([the decision](../../decisions/overload-recovery.md)). Pulling from one peer at a time was not tried.
 
-**Test.** `TestCatchUpOverBusyLinksEndsInTime` in `internal/store/storetest` is expected to fail.
+Which seeds miss the 10 s changes with any change to hedging. Since useless hedges cost more, 1 of the 375 does: a scan, with 35 ms in the tenth second. The restart passes only just.
+
+**Test.** `TestScanOverBusyLinksEndsInTime` in `internal/store/storetest` is expected to fail.
