@@ -42,7 +42,9 @@ func TestLoadSurvivesTheCompactionOfItsFirstRevision(t *testing.T) {
 		changes = append(changes, record.Encode(&record.Host{Name: fmt.Sprintf("%03d", index)}))
 		expectedKeys = append(expectedKeys, changes[index].Key)
 	}
-	require.NoError(t, first.Commit(t.Context(), changes))
+	for batch := range slices.Chunk(changes, 100) { // With the race detector on busy CPUs, one large transaction can exceed commitTimeout.
+		require.NoError(t, first.Commit(t.Context(), batch))
+	}
 	expectedKeys = slices.DeleteFunc(expectedKeys, func(key string) bool { return key == "host/000" || key == "host/999" })
 
 	follower, loadCount, isCompacted, lateCount := newElection(client, "first"), 0, false, 0
