@@ -39,3 +39,9 @@ The hypervisor withheld CPU time in each commit's first run, and the release's f
 | `storm-large-disks` | Pause | 60.5, 26.2, 22.5 | 25.0, 23.3, 22.9 |
 | | I/O stall | 603, 51, 40 | 71, 42, 37 |
 | | Request latency | 273, 24, 17 | 29, 18, 17 |
+
+## After the overload fixes
+
+[The manual](../../docs/performance.md#waves-of-stand-in-guests) has the alternating runs of de0fd9e0. `brownout` and `full-host` are unchanged.
+**`slow-tail` is worse than on 49cfade5:** its bystanders have a p99 of 318 ms instead of 272 to 278, and 5.4% of its requests take over 200 ms instead of 3.4%.
+The budget is kept, because without it one scan leaves every host at a second per read for good.

@@ -22,3 +22,11 @@ The test now halves the link's rate until a migration is throttled, and every mi
 
 The one timeout of `TestUEFIVariablesThatAreWrittenInPrecopyMove` did not recur in seven runs at load averages of 50 to 100. Its reboot is a suspect: slow migrations
 let the guest write up to 1,500 variables, and a reboot with about 700 took 10 to 17 s. The test is unchanged.
+
+## Three failures beside other work
+
+| Test | Failure | What is known |
+|---|---|---|
+| `TestReplacementWaitsForAnOpenAttempt` | A VMM did not start within 30 s | The load average was about 100, and a guest has a low CPU weight. |
+| `TestMostlyStoppedNodeIsReportedAndReplaced`, with the race detector | It never saw the disk degraded | It samples once a second, and the load average was about 300. Six reruns passed. |
+| `TestLoadSurvivesTheCompactionOfItsFirstRevision`, with the race detector | Its setup, one transaction of 1,000 records, had no answer in 6 s | The rest of the test took over 2 s instead of 0.2. It did not repeat in 240 runs. The setup now commits 100 at a time, but the cause is a guess. |
