@@ -855,6 +855,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Measuring a migration's I/O stall in production](measurements/io-stall.md)
 - [The guest's gap under libvirt](measurements/libvirt-gap.md)
 - [Checks that were loosened for busy machines](measurements/loosened-checks.md)
+- [The goals for overload, and what stands in the way](measurements/overload-goals.md)
 - [The promise audit](measurements/promise-audit.md)
 - [Published figures: the fleet benchmark and 45,000 handoffs](measurements/published-fleet.md)
 - [Published figures: one machine](measurements/published-one-machine.md)
