@@ -329,7 +329,6 @@ func (g *generator) confirmHostDown() *simhost.Host {
 		g.recordWrongConfirmation(h)
 	} else {
 		h.Reboot(time.Second)
-		g.rebootedHosts = append(g.rebootedHosts, h.Name)
 	}
 	g.Sleep(10 * time.Second)
 	startCall(g, (*core.Core).ConfirmHostDown, &apiv1.ConfirmHostDownRequest{Name: h.Name}, nil)

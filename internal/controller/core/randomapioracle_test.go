@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -32,8 +31,8 @@ type oracle struct {
 	// unwrittenClones has the disks of the clones that no copy or import has completed.
 	unwrittenClones map[uint64]bool
 	removedHosts    []string
-	// rebootedHosts have lost their records of attempts.
-	rebootedHosts []string
+	// hasLostDestination reports, by attempt id, whether the destination's boot has ended since the attempt began.
+	hasLostDestination map[uint64]func() bool
 	// warnings has the log of each term after the first.
 	warnings strings.Builder
 }
@@ -42,6 +41,12 @@ func (g *generator) startOracle() {
 	g.oracle = oracle{bootTimes: map[uint64]time.Time{}, endOrderTimes: map[uint64]time.Time{}, diskSizes: map[uint64]uint64{}, unwrittenClones: map[uint64]bool{}}
 	g.Config.Logger = slog.New(slog.NewTextHandler(&g.warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	g.World.OnGuestBooted = func(vmID uint64) { g.bootTimes[vmID] = g.World.Now() }
+	g.hasLostDestination = map[uint64]func() bool{}
+	g.World.OnTransferStarted = func(command *nodepb.StartAttempt) {
+		destination := g.World.GetHost(command.Destination)
+		bootID := destination.GetBootID()
+		g.hasLostDestination[command.Assignment.AttemptId] = func() bool { return destination.GetBootID() != bootID }
+	}
 	g.World.OnGuestKilled = func(h *simhost.Host, assignment *nodepb.Assignment) {
 		// The command to boot may have been on its way.
 		if vmID := assignment.Spec.Id; !h.MayBeSuperseded && g.endOrderTimes[vmID].Add(100*time.Millisecond).Before(g.bootTimes[vmID]) {
@@ -140,9 +145,8 @@ func (g *generator) applyRemedies() (hasActed bool) {
 		}
 	}
 	for _, migration := range g.ListMigrations(&apiv1.ListMigrationsRequest{OnlyOpen: true}) {
-		// Restored records may lack the destination.
-		hasRebooted := slices.ContainsFunc(g.rebootedHosts, func(name string) bool { return name == cmp.Or(migration.Destination, name) })
-		if migration.State == apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE && hasRebooted {
+		hasLostDestination := g.hasLostDestination[migration.Id]
+		if migration.State == apiv1.MigrationState_MIGRATION_STATE_UNRESOLVABLE && hasLostDestination != nil && hasLostDestination() {
 			g.endOrderTimes[migration.VmId] = g.World.Now()
 			hasActed = startCall(g, (*core.Core).ResolveMigration, &apiv1.ResolveMigrationRequest{Id: migration.Id, Restart: true}, nil) || hasActed
 		}

@@ -274,6 +274,9 @@ func (c *simulatedCopy) StartTransfer(command *nodepb.StartAttempt) handoff.Tran
 		})
 		return t
 	}
+	if world.OnTransferStarted != nil {
+		world.OnTransferStarted(command)
+	}
 	v.Send(t.peer, &handoff.Message{Kind: handoff.Kind_KIND_PREPARE, VmId: v.id, AttemptId: t.attemptID, Assignment: command.Assignment})
 	v.watchStream(world.hosts[command.Destination], func() bool { return !t.isStopped }, func() { v.machine.FailTransfer(t.attemptID, errStreamBroken) })
 	var transferTime time.Duration

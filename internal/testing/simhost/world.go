@@ -52,6 +52,8 @@ type World struct {
 	OnGuestBooted func(vmID uint64)
 	// OnGuestKilled, if set, is called when a host destroys a copy whose guest runs.
 	OnGuestKilled func(*Host, *nodepb.Assignment)
+	// OnTransferStarted, if set, is called when a source begins an attempt.
+	OnTransferStarted func(*nodepb.StartAttempt)
 
 	config     Config
 	now        time.Time
