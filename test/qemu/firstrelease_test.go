@@ -14,7 +14,7 @@ import (
 // A QEMU process keeps the command line of the release that started it, through every upgrade of its agent.
 func TestGuestBootedByTheFirstReleaseMovesWhereItsDisksAreSupported(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it builds three releases")
+		t.Skip("it builds four releases")
 	}
 	t.Parallel()
 	firstRelease := clustertest.BuildCommit(t, clustertest.FirstReleaseCommit)
@@ -24,7 +24,9 @@ func TestGuestBootedByTheFirstReleaseMovesWhereItsDisksAreSupported(t *testing.T
 	v := c.createLinuxVM(1, "")
 	v.waitForBootCount(1)
 	v.run("workload start-fio 1 4")
-	for _, program := range []cluster.Program{clustertest.BuildRefusedRelease(t), clustertest.BuildRelease(t), {Binary: clustertest.Build(t)}} {
+	for _, program := range []cluster.Program{
+		clustertest.BuildCommit(t, clustertest.SecondReleaseCommit), clustertest.BuildRefusedRelease(t), clustertest.BuildLatestRelease(t), {Binary: clustertest.Build(t)},
+	} {
 		c.binary = program.Binary
 		for _, node := range c.Nodes {
 			require.NoError(t, node.Restart(c.getContext(), program))

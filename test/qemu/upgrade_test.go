@@ -176,7 +176,7 @@ func (v *testVM) checkUntrackedWriteMoves(value byte) error {
 
 func TestUntrackedWriteOfATCGGuestMovesDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = clustertest.BuildRelease(t) })
+	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = clustertest.BuildLatestRelease(t) })
 	v := c.createMemoryVMOfSize(smallMemoryMiB)
 	for _, node := range c.Nodes {
 		if node.Name != "host-1" {

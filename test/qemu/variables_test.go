@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/fault"
@@ -182,9 +180,10 @@ func (v *testVM) runInSecondLaunch(action func()) {
 	v.waitForBootCount(1)
 }
 
+// The guests boot under release 0.3.0, which has no disks of variables, and keep running through two upgrades.
 func TestUEFIGuestsOfTheReleaseKeepTheirVariables(t *testing.T) {
 	t.Parallel()
-	release, current := clustertest.BuildRelease(t), cluster.Program{Binary: clustertest.Build(t)}
+	release, current := clustertest.BuildRefusedRelease(t), cluster.Program{Binary: clustertest.Build(t)}
 	c := startCluster(t, func(config *cluster.Config) { config.InitialProgram = release })
 	c.binary = release.Binary
 	moved := c.createUEFIVM()
@@ -196,17 +195,17 @@ func TestUEFIGuestsOfTheReleaseKeepTheirVariables(t *testing.T) {
 		rebooted.run("%s", formatVariableWrite(name))
 	}
 	writeVariables("A")
-	for _, name := range []string{"host-0", "controller-0", "store-0", "store-1", "store-2", "host-1"} {
-		require.NoError(t, c.GetNode(name).Restart(c.getContext(), current))
-		c.waitUntilHealthy()
-		if name == "host-0" || name == "controller-0" {
-			moved.migrate()
+	for _, program := range []cluster.Program{clustertest.BuildLatestRelease(t), current} {
+		for _, name := range []string{"host-0", "controller-0", "store-0", "store-1", "store-2", "host-1"} {
+			require.NoError(t, c.GetNode(name).Restart(c.getContext(), program))
+			c.waitUntilHealthy()
+			if program.Binary != current.Binary && (name == "host-0" || name == "controller-0") {
+				moved.migrate()
+			}
 		}
+		c.binary = program.Binary
 	}
-	c.binary = current.Binary
-	waitUntil(t, "the feature is enabled", func() bool {
-		return slices.ContainsFunc(c.getStatus().Features, func(f *apiv1.FeatureStatus) bool { return f.Name == feature.UEFIVariablesDisk.Name && f.IsEnabled })
-	})
+	require.Nil(t, moved.getVM().Spec.UefiVariablesDisk)
 	writeVariables("B")
 
 	t.Log("a cold start imports the variables of the record, and the next one has only the disk")

@@ -25,7 +25,7 @@ import (
 	"drainless/internal/testing/fault"
 )
 
-var usesRelease = flag.Bool("release", false, "run the previous release, to check that the tests detect its faults")
+var usesRelease = flag.Bool("release", false, "run release 0.3.0, to check that the tests detect its faults")
 
 var extraStoreFlags = flag.String("store-flags", "", "flags that are added to every store node")
 
@@ -59,7 +59,7 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 	t.Parallel()
 	c := &testCluster{directory: t.TempDir(), program: cluster.Program{Binary: clustertest.Build(t)}}
 	if *usesRelease {
-		c.program = clustertest.BuildRelease(t)
+		c.program = clustertest.BuildRefusedRelease(t)
 	}
 	for index, capacityMiB := range options.capacitiesMiB {
 		mountFileSystem(t, "tmpfs", filepath.Join(c.directory, "data", fmt.Sprint("store-", index)), 0, fmt.Sprintf("size=%dm,mode=700", capacityMiB))

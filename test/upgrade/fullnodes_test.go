@@ -39,7 +39,7 @@ func getUsedPercent(t *testing.T, node *cluster.Node) uint64 {
 func TestNodesThatAre60PercentFullUpgradeInPlaceAndTakeOverwrites(t *testing.T) {
 	t.Parallel()
 	const vmCount = 4
-	release, directory := clustertest.BuildRelease(t), t.TempDir()
+	release, directory := clustertest.BuildLatestRelease(t), t.TempDir()
 	for index := range 3 {
 		path := filepath.Join(directory, "data", fmt.Sprint("store-", index))
 		require.NoError(t, os.MkdirAll(path, 0o700))

@@ -28,7 +28,7 @@ func TestNodesBeforeTheReleaseAreRefused(t *testing.T) {
 		c.WaitUntil(name+" logs the release to which it must be upgraded", func() bool {
 			log, err := os.ReadFile(c.GetNode(name).LogPath)
 			require.NoError(t, err)
-			return strings.Contains(string(log), name+" has a release before e5a5bb6; upgrade every node to e5a5bb6 first")
+			return strings.Contains(string(log), name+" has a release before 0.4.0; upgrade every node to 0.4.0 first")
 		})
 	}
 	old.Kill()

@@ -45,7 +45,7 @@ func (c *mixedCluster) waitForOutput(expected string, arguments ...string) {
 func TestBackupOfEachReleaseIsRestored(t *testing.T) {
 	buildCurrent := func(t testing.TB) cluster.Program { return cluster.Program{Binary: clustertest.Build(t)} }
 	for name, buildRelease := range map[string]func(testing.TB) cluster.Program{
-		clustertest.ReleaseCommit: clustertest.BuildRelease, clustertest.LatestReleaseCommit: clustertest.BuildLatestRelease, "current": buildCurrent,
+		clustertest.RefusedReleaseCommit: clustertest.BuildRefusedRelease, clustertest.LatestReleaseCommit: clustertest.BuildLatestRelease, "current": buildCurrent,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -61,6 +61,12 @@ func TestBackupOfEachReleaseIsRestored(t *testing.T) {
 			backupPath := filepath.Join(t.TempDir(), "controllers.backup")
 			c.useReleaseCLI(func() { c.RunCommand("controller", "backup", backupPath) })
 
+			if name == clustertest.RefusedReleaseCommit {
+				for _, node := range c.Nodes {
+					require.NoError(t, node.Restart(t.Context(), clustertest.BuildLatestRelease(t)))
+					c.waitUntilHealthy()
+				}
+			}
 			for _, node := range c.Nodes {
 				c.upgradeNode(node.Name)
 			}

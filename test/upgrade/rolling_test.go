@@ -18,14 +18,10 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		"controllers first": "controller-0 controller-1 lead:new lead:old controller-2 wipe:store-2 store-0 wipe:store-0 wipe:store-1 store-1 store-2 host-0 host-1",
 		"controllers last":  "host-0 store-0 wipe:store-0 controller-0 controller-1 lead:new store-1 wipe:store-2 lead:old wipe:store-1 host-1 store-2 lead:new lead:old controller-2",
 	} {
-		for commit, buildRelease := range map[string]func(testing.TB) cluster.Program{
-			clustertest.ReleaseCommit: clustertest.BuildRelease, clustertest.LatestReleaseCommit: clustertest.BuildLatestRelease,
-		} {
-			t.Run(commit+"/"+name, func(t *testing.T) {
-				t.Parallel()
-				runRollingUpgrade(t, buildRelease(t), strings.Fields(steps))
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runRollingUpgrade(t, clustertest.BuildLatestRelease(t), strings.Fields(steps))
+		})
 	}
 }
 

@@ -38,7 +38,7 @@ const (
 // storedVMNames has a VM that was stopped, and one whose host lost power with the other nodes.
 var storedVMNames = []string{"stopped", "interrupted"}
 
-// manifest describes the data of an archive, as clustertest.ReleaseCommit has read it.
+// manifest describes the data of an archive, as clustertest.RefusedReleaseCommit has read it.
 type manifest struct {
 	DiskHashes        map[string]string `json:"disk_hashes"`
 	StoreIncarnations map[string]uint64 `json:"store_incarnations"`
@@ -124,7 +124,7 @@ func generateArchive(t *testing.T, commit, archivePath string) {
 }
 
 func generateManifest(t *testing.T, archivePath, manifestPath string) {
-	release := clustertest.BuildRelease(t)
+	release := clustertest.BuildRefusedRelease(t)
 	extractArchive(t, archivePath)
 	c := startStoredCluster(t, release)
 	c.OperatorBinary = release.Binary
@@ -135,7 +135,7 @@ func generateManifest(t *testing.T, archivePath, manifestPath string) {
 
 // go test -tags testhooks ./test/upgrade -run StoredData -generate
 func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
-	for _, commit := range []string{clustertest.FirstReleaseCommit, clustertest.RefusedReleaseCommit, clustertest.ReleaseCommit} {
+	for _, commit := range []string{clustertest.FirstReleaseCommit, clustertest.SecondReleaseCommit, clustertest.RefusedReleaseCommit} {
 		archivePath, manifestPath := filepath.Join("testdata", commit+".tar.gz"), filepath.Join("testdata", commit+".json")
 		if *generatesArchives {
 			t.Run(commit+"/archive", func(t *testing.T) { generateArchive(t, commit, archivePath) })

@@ -177,9 +177,9 @@ func TestPauseAcrossAnAgentCrashHaltsTheWave(t *testing.T) {
 }
 
 func TestWaveOfTheReleaseContinuesAfterAnUpgrade(t *testing.T) {
-	c := startConfiguredCluster(t, cluster.Config{Size: cluster.Size{HostCount: 4, StoreCount: 3, ControllerCount: 1}, InitialProgram: clustertest.BuildRelease(t)})
+	c := startConfiguredCluster(t, cluster.Config{Size: cluster.Size{HostCount: 4, StoreCount: 3, ControllerCount: 1}, InitialProgram: clustertest.BuildLatestRelease(t)})
 	c.fillHosts(4, 1)
-	c.OperatorBinary = clustertest.BuildRelease(t).Binary
+	c.OperatorBinary = clustertest.BuildLatestRelease(t).Binary
 	wave := c.startCommand("wave start %s --health-period 100ms %s %s", hookFlags, tolerantFlags, c.writeHostList(4))
 	c.OperatorBinary = clustertest.Build(t)
 	current := cluster.Program{Binary: clustertest.Build(t)}

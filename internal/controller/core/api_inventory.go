@@ -1,12 +1,9 @@
 package core
 
 import (
-	"cmp"
-
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/machine"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/pki"
 )
 
@@ -40,7 +37,7 @@ func (c *Core) RemoveHost(request *apiv1.RemoveHostRequest) (*apiv1.RemoveHostRe
 		if err != nil {
 			return 0, err
 		}
-		if err := cmp.Or(h.CheckRemoval(), c.Features.CheckEnabled(feature.Records4, "`host remove`")); err != nil {
+		if err := h.CheckRemoval(); err != nil {
 			return 0, err
 		}
 		h.Remove()

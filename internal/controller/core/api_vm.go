@@ -22,7 +22,6 @@ import (
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -79,16 +78,13 @@ func checkStarted(v *vm) (bool, error) {
 func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		spec, err := c.completeSpec(request.Spec)
-		if err = cmp.Or(err, c.checkVMSettings(request.Labels, request.MaxPauseNs)); err != nil {
+		if err = cmp.Or(err, validateSettings(&nodepb.VmSettings{Labels: request.Labels, MaxPauseNs: request.MaxPauseNs, MaxThrottle: request.MaxThrottle})); err != nil {
 			return 0, err
 		}
 		if h := c.hosts[request.Host]; h != nil && spec.Pool == "" {
 			spec.Pool = h.Labels[machine.PoolLabel]
 		}
 		value := &record.Vm{Spec: spec, CreateUnixNs: c.clock.Now().UnixNano(), AutoRestart: request.AutoRestart, Labels: request.Labels, MaxPauseNs: request.MaxPauseNs, MaxThrottle: request.MaxThrottle}
-		if err := c.scheduler.CheckMaxThrottle(request.MaxThrottle); err != nil {
-			return 0, err
-		}
 		unplaced := c.newVM(value)
 		startErr := checkStartable(spec)
 		switch {
@@ -96,8 +92,6 @@ func (c *Core) CreateVM(request *apiv1.CreateVmRequest) (Query[*apiv1.Vm], error
 			err = c.checkPlacement(unplaced, request.Host)
 		case request.AutoRestart || request.Host != "":
 			err = startErr
-		default:
-			err = c.Features.CheckEnabled(feature.Libvirt, "a VM of libvirt")
 		}
 		if err != nil {
 			return 0, err

@@ -134,7 +134,7 @@ func (c *Core) chooseStartTarget(v *vm, permit grants.Permit) bool {
 		c.failStart(v, err.Error())
 		return false
 	}
-	prepareDisksForBoot(c, v)
+	prepareDisksForBoot(v)
 	c.ensureVariablesDisk(v)
 	v.edit().Start.Target = v.grants.IssueGrant(permit, target.GetRecord(), c.newID())
 	v.edit().StartGrantNumber = start.Target.GrantNumber

@@ -14,7 +14,6 @@ import (
 	"drainless/internal/controller/core/calls"
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/text"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -189,7 +188,7 @@ func authorizeDiskChange(c *Core, v *vm) (permit grants.Permit, err error) {
 	case v.findChangingDisk() >= 0:
 		err = apicall.NewStateError("disk %q of VM %q is still being attached or detached", v.Spec.Disks[v.findChangingDisk()].Name, name)
 	}
-	if err = cmp.Or(c.Features.CheckEnabled(feature.DiskSettings, "a change of a VM's disks"), err); err != nil {
+	if err != nil {
 		return permit, err
 	}
 	return v.grants.Authorize(grants.ForGrant)
@@ -258,12 +257,12 @@ func finishDiskChange(c *Core, v *vm) {
 }
 
 // prepareDisksForBoot precedes the grant of a cold start.
-func prepareDisksForBoot(c *Core, v *vm) {
+func prepareDisksForBoot(v *vm) {
 	// A running VM cannot release a disk on the root bus, and its detachment would block every other change of disks.
 	if index := v.findChangingDisk(); index >= 0 && v.Spec.Disks[index].BridgeSlot == 0 {
 		v.setPlugState(index, diskPlugged)
 	}
-	if v.Spec.GetQemu() != nil && !v.Spec.HasDiskBridge && c.Features.IsEnabled(feature.DiskSettings) {
+	if v.Spec.GetQemu() != nil && !v.Spec.HasDiskBridge {
 		spec := proto.CloneOf(v.Spec)
 		spec.HasDiskBridge = true
 		v.edit().Spec = spec

@@ -11,7 +11,6 @@ import (
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/calls"
 	"drainless/internal/controller/core/writes"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -29,8 +28,7 @@ func (c *Core) UpdateDisk(request *apiv1.UpdateDiskRequest) (Query[*apiv1.Disk],
 		if err != nil {
 			return 0, err
 		}
-		if err := cmp.Or(c.Features.CheckEnabled(feature.DiskSettings, "a change of a disk"), d.checkLimits(request), d.checkGrowth(request.SizeBytes),
-			c.storage.CheckGrowthLayout(d.Disk, request.SizeBytes)); err != nil {
+		if err := cmp.Or(d.checkLimits(request), d.checkGrowth(request.SizeBytes), c.storage.CheckGrowthLayout(d.Disk, request.SizeBytes)); err != nil {
 			return 0, err
 		}
 		if request.SizeBytes != nil && *request.SizeBytes != d.SizeBytes {

@@ -7,7 +7,6 @@ import (
 	"drainless/internal/controller/core/grants"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/writes"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -21,10 +20,6 @@ func configureGrants(c *Core) {
 }
 
 func (e grantsEnvironment) HasSynced() bool { return e.c.isWarm }
-
-func (e grantsEnvironment) AreRecordsWitnessed() bool {
-	return e.c.Features.IsEnabled(feature.Records4)
-}
 
 func (e grantsEnvironment) AreAllVMsKnown() bool {
 	return e.c.counts.connectedHosts+e.c.Machines.GetCounts().ConfirmedDown >= len(e.c.hosts) && len(e.c.unknownVMs) == 0

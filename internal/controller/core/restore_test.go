@@ -12,7 +12,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/vdisk"
@@ -152,7 +151,7 @@ func TestBackupFromBeforeAnUpgradeKeepsTheHolderCheck(t *testing.T) {
 			stored.Features = nil
 		}
 	})
-	delete(backup, (&record.Feature{Name: feature.JointConfigurations.Name}).GetKey())
+	delete(backup, (&record.Feature{Name: "joint-configurations"}).GetKey())
 	coretest.MustCall(c, (*core.Core).CreateVM, newRequestWithDisk("vm", "host-1", "data"))
 	c.SetReachable(c.Hosts[1], false)
 	c.RestoreEtcd(backup)

@@ -8,7 +8,6 @@ import (
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/snapshots"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 )
 
 func loadSnapshots(c *Core, index *snapshots.Index, records []record.Record) *snapshots.Manager {
@@ -22,10 +21,6 @@ func loadSnapshots(c *Core, index *snapshots.Index, records []record.Record) *sn
 type snapshotsEnvironment struct{ storageEnvironment }
 
 func (e snapshotsEnvironment) Notify(topic Topic) { e.c.config.Sink.Notify(topic) }
-
-func (e snapshotsEnvironment) CheckSnapshotsEnabled() error {
-	return e.c.Features.CheckEnabled(feature.Snapshots, "a snapshot")
-}
 
 func (e snapshotsEnvironment) FindDisks(vmName, diskName string) (found []*segments.Disk, err error) {
 	var v *vm

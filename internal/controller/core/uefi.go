@@ -16,7 +16,6 @@ import (
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -33,7 +32,7 @@ func (d *disk) isListed(namePrefix string) bool {
 }
 
 func (c *Core) lacksVariablesDisk(spec *apiv1.VmSpec) bool {
-	return spec.GetQemu().HasUEFI() && spec.UefiVariablesDisk == nil && c.Features.IsEnabled(feature.UEFIVariablesDisk)
+	return spec.GetQemu().HasUEFI() && spec.UefiVariablesDisk == nil
 }
 
 // checkVariablesDiskFits refuses a new VM that could not get its disk.

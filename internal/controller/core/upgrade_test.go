@@ -17,45 +17,31 @@ import (
 	"drainless/internal/rpc/pki"
 )
 
-// addEarlierController restarts the leader with a connected peer that lacks missing, which is then not enabled.
-func addEarlierController(c *coretest.Cluster, missing ...feature.Feature) {
-	names := feature.ListNames()
-	for _, f := range missing {
-		names = slices.DeleteFunc(names, func(name string) bool { return name == f.Name })
+// A controller, host or store node of release 0.3.0 in the records is refused, so it must hold back no required feature.
+func TestRequiredFeaturesAreEnabledBesideRecordsOfRefusedNodes(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	for _, f := range feature.List() {
 		delete(c.Etcd, (&record.Feature{Name: f.Name}).GetKey())
 	}
-	peer := record.Encode(&record.Controller{Name: "peer", Features: names})
+	peer := record.Encode(&record.Controller{Name: "peer", Features: features030})
 	c.Etcd[peer.Key], c.Term = peer.Value, nil
 	c.StartController()
-	connectPeerController(c, names)
 	c.WaitUntil("the leader is warm", c.IsWarm)
+	c.Sleep(time.Second)
+	for _, f := range feature.List() {
+		_, isStored := c.Etcd[(&record.Feature{Name: f.Name}).GetKey()]
+		require.Equal(t, f.IsRequired, isStored, f.Name)
+	}
 }
 
-func connectPeerController(c *coretest.Cluster, features []string) {
-	c.Term.Apply(func(leader *core.Core) {
-		leader.Controllers.Register("peer", "peer:1", nil)
-		leader.Controllers.Connect("peer", 0, features)
-	})
-}
-
-func TestFormatVersion4WaitsForEveryController(t *testing.T) {
-	c := coretest.NewCluster(t, 1, 2, 3)
-	key := (&record.Feature{Name: feature.Records4.Name}).GetKey()
-	addEarlierController(c, feature.Records4)
-	c.CreateVM("vm", "host-0")
-	require.NotContains(t, c.Etcd, key)
-	connectPeerController(c, feature.ListNames())
-	c.WaitUntil("the feature is enabled", func() bool { return c.Etcd[key] != nil })
-	require.EqualValues(t, 4, record.GetFormatVersion(key))
-}
+var features030 = []string{"controller-records-3", "safety-records", "uefi", "console-input", "nics", "joint-configurations", "health-check"}
 
 func TestNodeBeforeThePreviousReleaseIsRefused(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
-	features1396873 := []string{"controller-records-3", "uefi", "console-input", "nics", "joint-configurations", "health-check"}
 	for _, role := range []pki.Role{pki.RoleHost, pki.RoleStore, pki.RoleController} {
-		for _, features := range [][]string{nil, features1396873} {
+		for _, features := range [][]string{nil, features030} {
 			err := c.Term.Core.Features.AdmitNode(pki.Identity{Name: "old", Role: role}, features)
-			require.ErrorContains(t, err, "upgrade every node to e5a5bb6 first")
+			require.ErrorContains(t, err, "upgrade every node to 0.4.0 first")
 			require.Equal(t, []string{err.Error()}, c.Term.Core.GetClusterStatus().Refusals)
 		}
 	}

@@ -282,7 +282,7 @@ func (c *Core) updateIndexes(v *vm) {
 }
 
 func (v *vm) buildAssignment(permit grants.Permit, holder *record.Holder, source string) *nodepb.Assignment {
-	assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId, AutoRestart: v.AutoRestart, Settings: v.buildSettings()}
+	assignment := &nodepb.Assignment{Spec: v.Spec, AttemptId: holder.AttemptId, GrantNumber: holder.GrantNumber, BootId: holder.BootId, Settings: v.buildSettings()}
 	if source == "" {
 		assignment.UefiVariables = v.UefiVariables
 	}

@@ -14,17 +14,8 @@ import (
 	"drainless/internal/controller/core/calls"
 	"drainless/internal/controller/core/machine"
 	"drainless/internal/controller/core/wave"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 )
-
-// checkVMSettings validates the labels and the maximum pause that a VM would have.
-func (c *Core) checkVMSettings(labels map[string]string, maxPauseNs int64) error {
-	if err := validateSettings(&nodepb.VmSettings{Labels: labels, MaxPauseNs: maxPauseNs}); err != nil || len(labels) == 0 && maxPauseNs == 0 {
-		return err
-	}
-	return c.Features.CheckEnabled(feature.Records4, "a VM's label or maximum pause")
-}
 
 // applyMaxPause gives an attempt the VM's own maximum pause, unless an operator has moved this VM with another.
 func (v *vm) applyMaxPause(migration *apiv1.Migration) {
@@ -46,7 +37,7 @@ func (c *Core) UpdateVM(request *apiv1.UpdateVmRequest) (Query[*apiv1.Vm], error
 		maxPauseNs, spec := *cmp.Or(request.MaxPauseNs, &v.MaxPauseNs), proto.CloneOf(v.Spec)
 		spec.Pool, spec.Group = *cmp.Or(request.Pool, &spec.Pool), *cmp.Or(request.Group, &spec.Group)
 		spec.MemoryBytes, spec.VcpuCount = *cmp.Or(request.MemoryBytes, &spec.MemoryBytes), *cmp.Or(request.VcpuCount, &spec.VcpuCount)
-		if err := cmp.Or(c.checkVMSettings(labels, maxPauseNs), c.scheduler.CheckMaxThrottle(request.MaxThrottle)); err != nil {
+		if err := validateSettings(&nodepb.VmSettings{Labels: labels, MaxPauseNs: maxPauseNs, MaxThrottle: request.MaxThrottle}); err != nil {
 			return err
 		}
 		if err := checkStartable(spec); err != nil && request.GetAutoRestart() {
@@ -104,7 +95,7 @@ func (v *vm) hasUnsavedSettings() bool { return v.SavedSettingsRevision != v.Set
 // ensureSettingsSaved sends the latest update to h if it is the owner, so that an adoption finds it.
 // It waits for an open attempt, whose destination may have an earlier revision.
 func (v *vm) ensureSettingsSaved(h *host) {
-	if !v.hasUnsavedSettings() || !v.IsActive || v.Owner.Host != h.Name || v.attempt != nil || !slices.Contains(h.Features, feature.VMSettings.Name) {
+	if !v.hasUnsavedSettings() || !v.IsActive || v.Owner.Host != h.Name || v.attempt != nil {
 		return
 	}
 	call := v.calls.Ensure(calls.Key{Link: &h.link, Kind: calls.SaveSettings, Number: v.SettingsRevision})

@@ -100,10 +100,6 @@ func (e waveEnvironment) ReleaseBarrier(attempts []*wave.Attempt, pauseUnixNs in
 
 func (e waveEnvironment) NewCommandID() uint64 { return e.core.dispatcher.NewCommandID() }
 
-func (e waveEnvironment) CheckFeature(required feature.Feature, subject string) error {
-	return e.core.Features.CheckEnabled(required, subject)
-}
-
 func unwrapHost(h *wave.Host) *host { return h.Node.(waveNode).host }
 
 func unwrapMachine(h *machine.Host) *host { return unwrapHost(h.GetWorkload().(*wave.Host)) }

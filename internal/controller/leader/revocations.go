@@ -45,7 +45,7 @@ func (s *revocationSharing) publishEntries(entries []pki.RevocationEntry) {
 // syncRevocations needs the mutex and the core.
 func (l *Leader) syncRevocations() {
 	s := l.sharing
-	if s == nil || !l.core.Features.IsEnabled(feature.Records4) {
+	if s == nil {
 		return
 	}
 	entries := s.list.GetTail(s.recordedCount).Entries
@@ -86,9 +86,6 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 	caller, _ := transport.GetPeer(ctx) // The server has authenticated it.
 	authorityIDs := s.Credentials.ListAuthorityIDs()
 	response, err := serveCall(ctx, s, request, callOptions{}, func(c *core.Core, _ *apiv1.RevokeCertificatesRequest) (*apiv1.RevokeCertificatesResponse, error) {
-		if err := c.Features.CheckEnabled(feature.Records4, "`pki revoke`"); err != nil {
-			return nil, err
-		}
 		if !c.Features.IsEnabled(feature.ScopedRevocations) {
 			authorityIDs = nil
 		}

@@ -6,7 +6,6 @@
 package feature
 
 import (
-	"fmt"
 	"slices"
 
 	"drainless/internal/rpc/pki"
@@ -15,8 +14,10 @@ import (
 // Feature is one such behaviour.
 type Feature struct {
 	// Name is stored in etcd, so it never changes.
-	Name  string
-	roles []pki.Role
+	Name string
+	// IsRequired is set if every accepted node has the feature, so that a leader enables it before anything else.
+	IsRequired bool
+	roles      []pki.Role
 }
 
 var defined []Feature
@@ -46,23 +47,5 @@ func ListNames() []string {
 	return names
 }
 
-// Records3 allows the records and fields that a controller of release 58714f6 lacks.
-var Records3 = Define("controller-records-3")
-
-// SafetyRecords allows the fields that a controller of release 1396873 would ignore or
-// drop: the reboot guards of a wave, and the incarnations that an operator has abandoned.
-var SafetyRecords = Define("safety-records")
-
-// Records4 allows the records and fields of format version 4, which a controller of release e5a5bb6 would refuse, ignore or drop.
-var Records4 = Define("controller-records-4")
-
 // Records5 allows the records and fields of format version 5, which a controller of release 0.4.0 would refuse, ignore or drop.
 var Records5 = Define("controller-records-5")
-
-// CheckVersion returns an error if node, which reports names, is older than the oldest release that this one can run beside.
-func CheckVersion(node pki.Identity, names []string) error {
-	if slices.Contains(names, SafetyRecords.Name) {
-		return nil
-	}
-	return fmt.Errorf("%s %s has a release before e5a5bb6; upgrade every node to e5a5bb6 first, and then to this release", node.Role, node.Name)
-}

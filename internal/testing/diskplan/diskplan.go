@@ -50,7 +50,6 @@ func (environment) Schedule(time.Time, func())             {}
 func (environment) Send(uint64, *nodepb.StoreCommand)      {}
 func (environment) Write([]record.Change)                  {}
 func (environment) EndWrite()                              {}
-func (environment) IsFeatureEnabled(feature.Feature) bool  { return true }
 func (environment) NotifyDisk(uint64, bool)                {}
 func (environment) NotifyStore(*segments.Store)            {}
 func (environment) EndOverdueGrant(uint64)                 {}

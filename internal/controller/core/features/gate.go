@@ -12,7 +12,6 @@ import (
 	"time"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/controllers"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/core/timers"
@@ -90,22 +89,21 @@ func Load(config Config, records []*record.Feature) *Gate {
 	return g
 }
 
-// Start marks the time since which the nodes can connect.
-func (g *Gate) Start() { g.startTime = g.config.Clock.Now() }
+// Start marks the time since which the nodes can connect, and enables the required features that the records lack.
+func (g *Gate) Start() {
+	g.startTime = g.config.Clock.Now()
+	for _, f := range g.config.Features {
+		if f.IsRequired && !g.IsEnabled(f) {
+			g.enable(f)
+		}
+	}
+}
 
 // IsEnabled never becomes false again, except by a restore of an earlier backup.
 func (g *Gate) IsEnabled(f feature.Feature) bool { return g.enabled[f.Name] }
 
 // WasEnabledInBackup reports whether f was enabled in the records of the latest restore or confirmation.
 func (g *Gate) WasEnabledInBackup(f feature.Feature) bool { return g.restored[f.Name] }
-
-// CheckEnabled refuses action until f is enabled. An earlier controller could still take over, and would ignore its effect.
-func (g *Gate) CheckEnabled(f feature.Feature, action string) error {
-	if g.IsEnabled(f) {
-		return nil
-	}
-	return apicall.NewStateError("%s needs the feature %q; upgrade the controllers first, which `cluster status` names", action, f.Name)
-}
 
 // isBlockedBy reports whether node lacks f and is not removed, dead or confirmed down.
 func (g *Gate) isBlockedBy(f feature.Feature, node pki.Identity) bool {
@@ -147,11 +145,15 @@ nextFeature:
 			g.blockers[f.Name] = blocker
 			continue nextFeature
 		}
-		g.config.BeforeEnable(f)
-		g.enabled[f.Name] = true
-		g.config.Writes.Create(&record.Feature{Name: f.Name})
+		g.enable(f)
 		g.config.Logger.Info("every live node supports a feature; enabling it", "feature", f.Name)
 	}
+}
+
+func (g *Gate) enable(f feature.Feature) {
+	g.config.BeforeEnable(f)
+	g.enabled[f.Name] = true
+	g.config.Writes.Create(&record.Feature{Name: f.Name})
 }
 
 // AdmitNode returns the cause for which node must be refused, given the features that

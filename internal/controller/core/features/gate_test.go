@@ -21,7 +21,7 @@ import (
 
 func TestOnlyLiveNodesBlockAFeature(t *testing.T) {
 	const deadAfter = time.Minute
-	supported, everyRole := []string{"test", feature.SafetyRecords.Name}, []pki.Role{pki.RoleHost, pki.RoleStore}
+	supported, everyRole := []string{"test", feature.Records4.Name}, []pki.Role{pki.RoleHost, pki.RoleStore}
 	for name, test := range map[string]struct {
 		node                            record.Record
 		roles                           []pki.Role
@@ -73,7 +73,7 @@ func TestStatusOfALargeFleetReusesItsScan(t *testing.T) {
 	now := time.Unix(1, 0)
 	leader, err := core.New(core.Config{
 		Sink: coretest.DiscardSink{}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
-		Features: []feature.Feature{feature.DiskSettings},
+		Features: []feature.Feature{feature.ScopedRevocations},
 	}, records, now)
 	require.NoError(t, err)
 	countBlockers := func() int {
@@ -82,7 +82,7 @@ func TestStatusOfALargeFleetReusesItsScan(t *testing.T) {
 		return int(status.Features[0].BlockingNodeCount)
 	}
 	require.Equal(t, hostCount, countBlockers())
-	records[0].(*record.Host).Features = []string{feature.DiskSettings.Name}
+	records[0].(*record.Host).Features = []string{feature.ScopedRevocations.Name}
 	leader.SetTime(now.Add(199 * time.Millisecond))
 	require.Equal(t, hostCount, countBlockers(), "a poll has scanned the fleet again")
 	leader.SetTime(now.Add(200 * time.Millisecond))

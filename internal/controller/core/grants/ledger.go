@@ -24,8 +24,6 @@ type Ledger struct {
 	// endedGrants has the entries of the record, and those of handoffs in this term.
 	endedGrants []*nodepb.EndedGrants
 	isRemoved   bool
-	// hasAllGrantsInTerm stands for HasAllGrants while the records have no witnesses.
-	hasAllGrantsInTerm bool
 	surveyState
 	poll timers.Poll
 	// isPostponed is set while the ledger is in Manager.postponedLedgers.
@@ -39,14 +37,13 @@ func (m *Manager) NewLedger(disk *segments.Disk) *Ledger {
 
 func (l *Ledger) editRecord() *record.Disk { return writes.Edit(l.config.Writes, l.disk.Disk) }
 
-// A leader of release e5a5bb6 sets IsRestored, and does not clear HasAllGrants.
+// A record of release e5a5bb6 can have both IsRestored and HasAllGrants.
 func (l *Ledger) isReconciled() bool {
-	return (l.disk.HasAllGrants || l.hasAllGrantsInTerm) && !l.disk.IsRestored
+	return l.disk.HasAllGrants && !l.disk.IsRestored
 }
 
 func (l *Ledger) setHasAllGrants(hasAllGrants bool) {
-	l.hasAllGrantsInTerm = hasAllGrants
-	writes.Set(l.config.Writes, l.disk.Disk, &l.disk.HasAllGrants, hasAllGrants && l.config.AreRecordsWitnessed())
+	writes.Set(l.config.Writes, l.disk.Disk, &l.disk.HasAllGrants, hasAllGrants)
 }
 
 // MarkCreated is for a new disk, which needs no survey.

@@ -38,8 +38,6 @@ type Holder struct {
 type Environment interface {
 	// HasSynced is Facts.HasSynced.
 	HasSynced() bool
-	// AreRecordsWitnessed reports whether every rollback of the records starts a new generation.
-	AreRecordsWitnessed() bool
 	// AreAllVMsKnown reports whether every host is connected or confirmed down, and none has a VM without a record.
 	AreAllVMsKnown() bool
 	// FindUnreportedHost returns the first host from firstName on that has neither connected in this term nor is confirmed down, or "".

@@ -231,9 +231,8 @@ func TestReusedNameAwaitsTheAcknowledgement(t *testing.T) {
 }
 
 // removeHostDuringPatch returns a cluster in which store-0 has returned after removeHost, while the patch of host-0 is not acknowledged.
-func removeHostDuringPatch(t *testing.T, isUpgraded bool, removeHost func(*coretest.Cluster)) *coretest.Cluster {
+func removeHostDuringPatch(t *testing.T, removeHost func(*coretest.Cluster)) *coretest.Cluster {
 	c := coretest.NewSharedCluster(t, 1, 4, 3)
-	restartWithFormat(c, isUpgraded)
 	c.CreateVM("vm", "host-3")
 	crashDuringPatch(c)
 	c.SwitchStores(c.Stores[:1], nil)
@@ -248,7 +247,7 @@ func removeHostDuringPatch(t *testing.T, isUpgraded bool, removeHost func(*coret
 }
 
 func TestHostIsNotRemovedBeforeItsPatchIsAcknowledged(t *testing.T) {
-	c := removeHostDuringPatch(t, true, func(c *coretest.Cluster) {
+	c := removeHostDuringPatch(t, func(c *coretest.Cluster) {
 		coretest.RequireRefusal(c, coretest.AsQuery((*core.Core).RemoveHost), &apiv1.RemoveHostRequest{Name: "host-0"}, codes.FailedPrecondition, "`wave acknowledge host-0`")
 	})
 	c.DrainHosts(1, "host-1")
@@ -283,14 +282,16 @@ func TestPatchedMachineGetsNoVMUnderTheNameOfADeadHostOfAWave(t *testing.T) {
 
 func TestHostThatWasRemovedDuringItsPatchKeepsItsPermit(t *testing.T) {
 	// Release e5a5bb6 accepted this removal.
-	c := removeHostDuringPatch(t, false, func(c *coretest.Cluster) {
+	c := removeHostDuringPatch(t, func(c *coretest.Cluster) {
+		downgradeToFormat3(c)
 		c.Etcd = c.EditRecords(func(value record.Record) {
 			if h, isHost := value.(*record.Host); isHost && h.Name == "host-0" {
 				h.IsRemoved = true
 			}
 		})
 	})
-	restartWithFormat(c, true)
+	c.Sleep(time.Second)
+	restartLeader(c)
 	renamed := c.World.AddHost("renamed", 32*coretest.VMMemoryBytes, 8)
 	c.AddHostOnMachine(renamed, c.Hosts[0].Origin)
 	requireWaitForPatch(c, renamed.Name)

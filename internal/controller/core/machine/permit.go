@@ -10,7 +10,6 @@ import (
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/sliceset"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/pki"
 )
 
@@ -102,10 +101,6 @@ func (h *Host) Apply(event Event) {
 
 func (p *permit) save() {
 	r := p.holder.registry
-	if !r.config.IsFeatureEnabled(feature.Records4) {
-		p.holder.saveFormat3Permit(p.State)
-		return
-	}
 	if p.holder.clearFormat3Permit(); !p.IsOpen() {
 		r.config.Writes.Delete(p.stored)
 		return

@@ -8,13 +8,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
-	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 )
 
-// Before format version 4, a permit is a part of its holder's HostMaintenance. It is written there for as long as a
-// controller of release e5a5bb6 may take over. Afterwards its next change moves it to a record of its own.
+// Before format version 4, a permit is a part of its holder's HostMaintenance. Its next change moves it to a record of its own.
 
 // format3PermitNumber is that of every permit that was loaded from a HostMaintenance.
 const format3PermitNumber = 1
@@ -91,38 +89,20 @@ func (h *Host) decodeFormat3Permit(policy *apiv1.WavePolicy) State {
 	return state
 }
 
-// encodeFormat3Permit changes only the fields of stored that belong to the permit.
-func encodeFormat3Permit(stored *record.HostMaintenance, state State) {
-	selectID := func(isSet bool, bootID uint64) uint64 {
-		if isSet {
-			return bootID
-		}
-		return 0
-	}
-	stored.ReleasedBootId, stored.ReleaseUnixNs = selectID(state.IsBootReleased, state.BootID), state.IssueUnixNs
-	// Of an earlier boot, only that it differs from the current one matters.
-	stored.PendingBootId, stored.HookBootId = selectID(state.IsRebootPending, state.BootID), selectID(state.IsSecondReboot, ^state.BootID)
-	stored.HookClaimId, stored.HookRunner, stored.AwaitsAcknowledgement = state.HookClaimID, state.HookRunner, state.AwaitsAcknowledgement && !state.IsHeldByWave
-	stored.MayHaveOrderedReboot, stored.HookEndUnixNs, stored.IsPendingBootConfirmed = state.MayHaveOrderedReboot, state.HookEndUnixNs, state.IsPendingBootConfirmed
-	if !state.IsOpen() {
-		stored.FormerHost = ""
-	}
-}
-
-func (h *Host) saveFormat3Permit(state State) {
-	encodeFormat3Permit(h.EditMaintenance(), state)
-	if state.IsHeldByWave && h.member != nil {
-		// upgradeMaintenance takes the pending boot from this field.
-		writes.Edit(h.registry.config.Writes, h.member).SafeBootId = cmp.Or(h.Maintenance.PendingBootId, ^state.BootID)
-	}
-}
-
 func (h *Host) clearFormat3Permit() {
-	if cleared := proto.CloneOf(h.Maintenance); cleared != nil {
-		if encodeFormat3Permit(cleared, State{}); !proto.Equal(cleared, h.Maintenance) {
-			encodeFormat3Permit(h.EditMaintenance(), State{})
-		}
+	cleared := proto.CloneOf(h.Maintenance)
+	if cleared == nil {
+		return
 	}
+	if clearPermitFields(cleared); !proto.Equal(cleared, h.Maintenance) {
+		clearPermitFields(h.EditMaintenance())
+	}
+}
+
+func clearPermitFields(stored *record.HostMaintenance) {
+	stored.ReleasedBootId, stored.ReleaseUnixNs, stored.PendingBootId, stored.HookBootId = 0, 0, 0, 0
+	stored.HookClaimId, stored.HookRunner, stored.AwaitsAcknowledgement, stored.FormerHost = 0, "", false, ""
+	stored.MayHaveOrderedReboot, stored.HookEndUnixNs, stored.IsPendingBootConfirmed = false, 0, false
 }
 
 // SaveUpgradedHosts precedes the write of a feature after which no leader repeats a part of upgradeMaintenance.

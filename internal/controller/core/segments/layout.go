@@ -8,7 +8,6 @@ import (
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/record"
 	"drainless/internal/platform/intmath"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -19,23 +18,17 @@ const (
 	minStripeCount, maxStripeCount = 4, 16
 	maxStripedSegmentBytes         = 256 << 30
 	minSegmentsPerStore            = 32
-	// A contiguous disk has a segment per store node, and more only to keep each at most contiguousSegmentBytes.
-	contiguousSegmentBytes = 4 << 30
 )
 
-// In a cluster that has largeClusterSegmentCount segments, a contiguous disk is split only above largeSegmentBytes.
-const (
-	largeClusterSegmentCount = 250_000
-	largeSegmentBytes        = 64 << 30
-)
+// In a cluster that has largeClusterSegmentCount segments, a contiguous disk is not split.
+const largeClusterSegmentCount = 250_000
 
-// GetSegmentBytes returns a power of two that splits a contiguous disk into at most vdisk.MaxSegmentCount segments.
+// GetSegmentBytes returns a power of two that splits a disk that is too small for stripes into at most one segment per store node.
 func GetSegmentBytes(sizeBytes uint64, storeCount int, clusterSegmentCount uint64) uint64 {
-	segmentCount := max(uint64(storeCount), intmath.DivideRoundingUp(sizeBytes, contiguousSegmentBytes))
+	segmentCount := max(uint64(storeCount), 1)
 	if clusterSegmentCount >= largeClusterSegmentCount {
-		segmentCount = intmath.DivideRoundingUp(sizeBytes, largeSegmentBytes)
+		segmentCount = 1
 	}
-	segmentCount = min(segmentCount, vdisk.MaxSegmentCount)
 	return max(uint64(1)<<bits.Len64(intmath.DivideRoundingUp(sizeBytes, segmentCount)-1), minSegmentBytes)
 }
 
@@ -52,7 +45,7 @@ func getStripeCount(sizeBytes uint64, storeCount int, capacityBytes uint64) int 
 // chooseLayout sets the layout of a new disk, and returns its number of segments.
 func (m *Manager) chooseLayout(value *record.Disk, key cells.Key) int {
 	order := m.listOrders(key)[0]
-	if value.SizeBytes <= minStripeCount*minSegmentBytes || !m.config.IsFeatureEnabled(feature.StripedDisks) {
+	if value.SizeBytes <= minStripeCount*minSegmentBytes {
 		value.SegmentBytes = GetSegmentBytes(value.SizeBytes, order.Len(), uint64(m.counts.Segments))
 		return int(intmath.DivideRoundingUp(value.SizeBytes, value.SegmentBytes))
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 func TestFleetHasFewSegmentsPerDisk(t *testing.T) {
-	const diskCount, diskBytes, storeCount = 600_000, 40 << 30, 400
-	require.EqualValues(t, 1<<30, GetSegmentBytes(diskBytes, storeCount, 0))
+	const diskCount, diskBytes, storeCount = 600_000, minStripeCount * minSegmentBytes, 400
+	require.EqualValues(t, minSegmentBytes, GetSegmentBytes(diskBytes, storeCount, 0))
 	var segmentCount uint64
 	for range diskCount {
 		segmentCount += intmath.DivideRoundingUp(diskBytes, GetSegmentBytes(diskBytes, storeCount, segmentCount))

@@ -9,8 +9,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
-	"drainless/internal/controller/record"
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -32,18 +30,6 @@ func TestSegmentCountFollowsTheSizesOfDiskAndStores(t *testing.T) {
 	}
 	c.Sleep(time.Second)
 	require.EqualValues(t, 10, c.CreateDisk("on-small-stores", 100<<30).SegmentCount)
-}
-
-func TestDiskIsContiguousUntilEveryNodeReadsStripes(t *testing.T) {
-	c := coretest.NewCluster(t, 1, 1, 3)
-	c.Stores[0].Features = []string{feature.SafetyRecords.Name, feature.JointConfigurations.Name}
-	earlier := &record.Controller{Name: "earlier", Features: c.Stores[0].Features}
-	snapshot := c.TakeSnapshot()
-	snapshot[earlier.GetKey()] = record.Encode(earlier).Value
-	delete(snapshot, (&record.Feature{Name: feature.StripedDisks.Name}).GetKey())
-	c.RollBackUndetected(snapshot)
-	c.Sleep(time.Second)
-	require.Zero(t, c.CreateDisk("data", 1<<30).StripeBytes)
 }
 
 func TestStripedDisksAreAdoptedAndRecoveredWithTheirLayout(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
@@ -44,7 +43,7 @@ func (m *Manager) MergeStoreState(d *Disk, state []byte, grantNumber uint32) err
 		}
 	}
 	// The two states are most of a stopped disk's record, and usually equal.
-	if edited.IsStoreStateExact = bytes.Equal(merged, exact) && m.config.IsFeatureEnabled(feature.Records4); edited.IsStoreStateExact {
+	if edited.IsStoreStateExact = bytes.Equal(merged, exact); edited.IsStoreStateExact {
 		exact = nil
 	}
 	edited.StoreState, edited.ExactStoreState = merged, exact

@@ -99,9 +99,6 @@ func (m *Manager) buildSnapshot(request *apiv1.CreateSnapshotRequest) (*record.S
 		return nil, status.Errorf(codes.AlreadyExists, "snapshot %q already exists", request.Name)
 	}
 	disks, err := m.config.FindDisks(request.VmName, request.DiskName)
-	if err == nil {
-		err = m.config.CheckSnapshotsEnabled()
-	}
 	if err != nil {
 		return nil, err
 	}

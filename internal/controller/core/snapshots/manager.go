@@ -32,8 +32,6 @@ import (
 
 // Environment is the rest of the core.
 type Environment interface {
-	// CheckSnapshotsEnabled returns an error while a node of an earlier release may run.
-	CheckSnapshotsEnabled() error
 	IsFeatureEnabled(feature.Feature) bool
 	// IsDiskDeleted reports whether the disk has a tombstone.
 	IsDiskDeleted(diskID uint64) bool

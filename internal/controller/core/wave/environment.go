@@ -38,7 +38,6 @@ type Environment interface {
 	NewID() uint64
 	NewCommandID() uint64
 	IsFeatureEnabled(f feature.Feature) bool
-	CheckFeature(required feature.Feature, subject string) error
 	Notify(topic apicall.Topic)
 }
 

@@ -10,7 +10,6 @@ import (
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/lifecycle"
 	"drainless/internal/controller/core/text"
-	"drainless/internal/rpc/feature"
 )
 
 const (
@@ -46,7 +45,7 @@ func (s *Scheduler) completeNoticePolicy(policy *apiv1.WavePolicy) error {
 		return apicall.NewInvalidError("the notice period is %s and its timeout %s, expected 0 <= period <= timeout <= %s",
 			time.Duration(policy.NoticePeriodNs), time.Duration(policy.NoticeTimeoutNs), maxNoticeTimeout)
 	}
-	return s.environment.CheckFeature(feature.Records4, "a wave with notices")
+	return nil
 }
 
 // waitForNotice reports whether the VM must not move yet, and then queues it again later. It is the last

@@ -7,19 +7,10 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
-	"drainless/internal/rpc/feature"
 )
 
 // throttledDirtyShare is the dirty rate, as a share of the transfer rate, from which pre-copy throttles a guest.
 const throttledDirtyShare = 0.5
-
-// CheckMaxThrottle accepts nil.
-func (s *Scheduler) CheckMaxThrottle(fraction *float64) error {
-	if fraction == nil {
-		return nil
-	}
-	return cmp.Or(ValidateMaxThrottle(*fraction), s.environment.CheckFeature(feature.MaxThrottle, "--max-throttle"))
-}
 
 // ValidateMaxThrottle returns an error unless fraction is from 0 to 1.
 func ValidateMaxThrottle(fraction float64) error {
@@ -31,7 +22,7 @@ func ValidateMaxThrottle(fraction float64) error {
 
 // CheckThrottleOption accepts nil.
 func (s *Scheduler) CheckThrottleOption(options *apiv1.HandoffOptions) error {
-	return s.CheckMaxThrottle(cmp.Or(options, &apiv1.HandoffOptions{}).MaxThrottle)
+	return ValidateMaxThrottle(options.GetMaxThrottle())
 }
 
 // addThrottlePrediction needs the plan's transfer rate. The spec of a stand-in states its dirty rate.
@@ -80,7 +71,7 @@ func (s hostRateSamples) getBytesPerSecond() uint64 {
 // recordDirtyRate keeps what a final attempt has measured, for later plans.
 func (s *Scheduler) recordDirtyRate(v *VM, a *Attempt) {
 	metrics := a.Result.GetMetrics()
-	if metrics.GetPrecopyRoundCount() > 0 && s.environment.IsFeatureEnabled(feature.Records4) {
+	if metrics.GetPrecopyRoundCount() > 0 {
 		stored := v.edit()
 		stored.DirtyBytesPerSecond, stored.WasThrottled = new(metrics.DirtyBytesPerSecond), metrics.MaxThrottle > 0
 	}

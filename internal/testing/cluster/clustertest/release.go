@@ -8,12 +8,11 @@ import (
 	"drainless/internal/testing/cluster"
 )
 
-// The commits of the latest release, from which a running cluster upgrades, of the oldest whose nodes are
-// accepted, of the one before, whose nodes are refused, and of the first.
+// The commits of the releases. A running cluster upgrades from the latest, and the nodes of the others are refused.
 const (
 	LatestReleaseCommit  = "49cfade5"
-	ReleaseCommit        = "e5a5bb6"
-	RefusedReleaseCommit = "1396873"
+	RefusedReleaseCommit = "e5a5bb6"
+	SecondReleaseCommit  = "1396873"
 	FirstReleaseCommit   = "58714f6"
 )
 
@@ -23,19 +22,13 @@ func BuildLatestRelease(t testing.TB) cluster.Program {
 	return cluster.Program{Binary: buildExecutables(t, LatestReleaseCommit)}
 }
 
-// BuildRelease builds ReleaseCommit.
-func BuildRelease(t testing.TB) cluster.Program {
-	t.Helper()
-	return BuildCommit(t, ReleaseCommit)
-}
-
 // BuildRefusedRelease builds RefusedReleaseCommit.
 func BuildRefusedRelease(t testing.TB) cluster.Program {
 	t.Helper()
 	return BuildCommit(t, RefusedReleaseCommit)
 }
 
-// BuildCommit builds one of the releases.
+// BuildCommit builds one of the releases before the latest.
 func BuildCommit(t testing.TB, commit string) cluster.Program {
 	t.Helper()
 	program := cluster.Program{Binary: buildExecutables(t, commit), UnknownFlags: []string{"allow-unsafe-vmms"}}
