@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"drainless/internal/agent/replacement"
 	"drainless/internal/agent/volume"
@@ -194,9 +192,6 @@ func (a *agent) probeController(ctx context.Context, address string) error {
 	defer connection.Close()
 	request := &nodepb.ExchangeRevocationsRequest{Digest: a.config.Credentials.GetRevocations().GetDigest()}
 	_, err = nodepb.NewRevocationServiceClient(connection).ExchangeRevocations(ctx, request)
-	if status.Code(err) == codes.Unimplemented {
-		return nil // A controller of an earlier release has accepted the certificate.
-	}
 	return err
 }
 

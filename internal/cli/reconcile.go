@@ -46,13 +46,9 @@ func newClusterReconcileCommand() *cobra.Command {
 	})
 }
 
-// addRecordsFields adds nothing for a leader of release e5a5bb6, whose status has no records.
 func addRecordsFields(fields *table, records *apiv1.Reconciliation) {
-	if records == nil {
-		return
-	}
 	var witnesses []string
-	for _, witness := range records.Witnesses {
+	for _, witness := range records.GetWitnesses() {
 		witnesses = append(witnesses, fmt.Sprintf("%s (%s)", witness.Name, strings.ToLower(strings.TrimPrefix(witness.State.String(), "WITNESS_STATE_"))))
 	}
 	fields.addField("Records", cmp.Or(records.Cause, "open"))

@@ -102,7 +102,7 @@ func newLabelFilter(ctx context.Context, client *apiclient.Client, labels map[st
 			return nil, err
 		}
 		for _, vm := range vms {
-			isSelected[vm.Spec.Id] = apiv1.HasLabels(vm.Labels, labels) // A controller of e5a5bb6 ignores the filter.
+			isSelected[vm.Spec.Id] = true
 		}
 	}
 	return func(migrations []*apiv1.Migration) []*apiv1.Migration {

@@ -51,10 +51,8 @@ type Stream interface {
 	// CountSentBytes adds memory that the VMM has sent by itself to GetSentBytes and to the progress.
 	CountSentBytes(sentBytes uint64)
 	// WaitForChunkAck returns the destination's Instance.GetLoadReport once it has
-	// loaded every chunk so far. An older destination reports nothing.
+	// loaded every chunk so far.
 	WaitForChunkAck() (report []byte, err error)
-	// SupportsChannels is false for a destination of release e5a5bb6, which also lacks package pages.
-	SupportsChannels() bool
 	// GetMarkerTimeout returns how long one connection of the destination may wait for the chunks of
 	// the others in a pause. It is zero for a destination of release 0.4.0, which cannot wait.
 	GetMarkerTimeout() time.Duration

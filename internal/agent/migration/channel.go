@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// channelsVersion is the first protocol version with frameJoin.
-	channelsVersion = 3
 	maxChannelCount = 16
 	// A smaller guest than minChannelMemoryBytes is copied in less time than its launch takes.
 	minChannelMemoryBytes = 256 << 20
@@ -80,8 +78,6 @@ type outgoingChannel struct {
 	// reader is nil until the preamble has arrived.
 	reader *frame.Reader
 }
-
-func (l *outgoingLink) SupportsChannels() bool { return l.version >= channelsVersion }
 
 func (l *outgoingLink) OpenChannels() ([]vmm.Channel, error) {
 	channels := make([]vmm.Channel, l.channelCount)
@@ -234,9 +230,6 @@ func (c countedChannel) SendChunk(parts ...[]byte) error {
 func (c countedChannel) IsFast() bool { return c.channel.IsFast() }
 
 func (c countedChannel) WaitForChunkAck() error { return attributeToLink(c.channel.WaitForChunkAck()) }
-
-// SupportsChannels implements vmm.Stream.
-func (t *Transfer) SupportsChannels() bool { return t.link.SupportsChannels() }
 
 // OpenChannels implements vmm.Stream.
 func (t *Transfer) OpenChannels() ([]vmm.Channel, error) {

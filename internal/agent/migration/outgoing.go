@@ -72,9 +72,7 @@ func (e *Endpoint) Dial(ctx context.Context, command *nodepb.StartAttempt) (Link
 	}()
 	// Closing the stream interrupts a blocked write.
 	l.stream, l.keepOpen = s, context.AfterFunc(ctx, s.close)
-	if l.SupportsChannels() {
-		l.channelCount = min(GetChannelCount(command.Assignment.Spec.MemoryBytes), getCopyCPUCount())
-	}
+	l.channelCount = min(GetChannelCount(command.Assignment.Spec.MemoryBytes), getCopyCPUCount())
 	l.precopyCtx, l.endPrecopy = context.WithCancel(ctx)
 	if limit := command.Options.GetBandwidthBytesPerSecond(); limit > 0 {
 		l.limiter = rate.NewLimiter(rate.Limit(limit), vmm.MaxChunkBytes)

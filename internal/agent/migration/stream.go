@@ -22,7 +22,7 @@ const (
 	ProtocolVersion = 4
 )
 
-var handoffProtocol = frame.Protocol{Name: protocolName, MinVersion: 2, MaxVersion: ProtocolVersion}
+var handoffProtocol = frame.Protocol{Name: protocolName, MinVersion: 3, MaxVersion: ProtocolVersion}
 
 // The frames between two hosts.
 const (

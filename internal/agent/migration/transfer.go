@@ -40,7 +40,6 @@ type Link interface {
 	Flush() error
 	WaitForChunkAck() (report []byte, err error)
 	SendBulk(send func() error) error
-	SupportsChannels() bool
 	OpenChannels() ([]vmm.Channel, error)
 	// SupportsMarkers reports whether the destination knows the markers of package pages.
 	SupportsMarkers() bool

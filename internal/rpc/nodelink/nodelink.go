@@ -29,6 +29,7 @@ import (
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/platform/telemetry"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/revocation"
@@ -51,6 +52,9 @@ const (
 )
 
 var errSilent = fmt.Errorf("the controller sent nothing for %s", SilenceTimeout)
+
+// errOldController answers a position without a term id, which only a controller before release 0.4.0 sends.
+var errOldController = status.Error(codes.FailedPrecondition, feature.NewOldReleaseError("a controller").Error())
 
 // Config names the controllers.
 type Config struct {
@@ -244,6 +248,10 @@ func (s *monitoredStream[Message, Command]) Recv() (*Command, error) {
 		}
 		s.wasAnswered.Store(true)
 		if position := any(command).(interface{ GetCommittedPosition() *nodepb.LogPosition }).GetCommittedPosition(); position != nil {
+			if position.TermId == 0 {
+				s.cancel(errOldController)
+				return nil, errOldController
+			}
 			s.state.positions.FollowPosition(position)
 			s.compareRevocations(any(command).(interface{ GetRevocationDigest() uint64 }).GetRevocationDigest())
 		} else if storeCommand, _ := any(command).(*nodepb.StoreCommand); storeCommand.GetPositionToSave() != nil {

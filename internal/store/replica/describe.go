@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
@@ -12,50 +10,26 @@ import (
 type descriptionRequest struct {
 	id       uint64
 	segments []*segment
-	position engine.Position
 }
 
-// beginDescription registers the command's stop mark, if it has one. A replica that cannot store it is not described.
 func (n *Node) beginDescription(command *nodepb.DescribeSegments) descriptionRequest {
 	defer n.commitSegments()
 	request := descriptionRequest{id: command.GetRequestId()}
-	mark := vdisk.NewStopMark(vdisk.ID(command.GetDiskId()), command.GetStopGrantNumber())
 	for index := range uint32(vdisk.MaxSegmentCount) {
-		s := n.findSegment(engine.SegmentKey{Disk: mark.Disk, Index: index})
-		if s == nil {
-			continue
+		if s := n.findSegment(engine.SegmentKey{Disk: vdisk.ID(command.GetDiskId()), Index: index}); s != nil {
+			request.segments = append(request.segments, s)
 		}
-		position, err := s.registerStopMark(&mark)
-		if err != nil {
-			n.config.Logger.Warn("cannot store the mark of a stop", "segment", s.key, "error", err)
-			continue
-		}
-		request.segments, request.position = append(request.segments, s), max(request.position, position)
 	}
 	return request
 }
 
-// registerStopMark returns the position at which mark is durable. It does nothing for the number zero.
-func (s *segment) registerStopMark(mark *vdisk.Grant) (engine.Position, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if mark.Number == 0 || !s.isMember() || s.phase != phaseVoting && s.phase != phaseLearning {
-		return 0, nil
-	}
-	_, err := s.registerGrant(mark)
-	return s.statePosition, err
-}
-
 func (s *Session) appendDescriptions(reports []*nodepb.SegmentReport) []*nodepb.SegmentReport {
-	s.descriptionRequests = slices.DeleteFunc(s.descriptionRequests, func(request descriptionRequest) bool {
-		if !s.node.isDurable(request.position) {
-			return false
-		}
+	for _, request := range s.descriptionRequests {
 		for _, found := range request.segments {
 			reports = found.appendDescription(reports, request.id)
 		}
-		return true
-	})
+	}
+	s.descriptionRequests = nil
 	return reports
 }
 

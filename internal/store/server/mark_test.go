@@ -11,32 +11,6 @@ import (
 	"drainless/internal/store/image"
 )
 
-func (c *testCluster) describeDisk(n *testNode, request *nodepb.DescribeSegments) (description *nodepb.SegmentDescription) {
-	c.sendCommand(n, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: request}})
-	c.waitForView(n, "description", func(view *storeView) bool {
-		description = view.descriptions[request.RequestId]
-		return description != nil
-	})
-	return description
-}
-
-func TestStopMarkIsKeptAndRefusesEarlierGrants(t *testing.T) {
-	c := startTestCluster(t)
-	config := c.createDisk(1, 16)
-	for _, n := range c.nodes {
-		c.describeDisk(n, &nodepb.DescribeSegments{DiskId: 1, RequestId: 1, StopGrantNumber: 5})
-		n.stop()
-	}
-	c.startNodes(c.nodes[:]...)
-	description := c.describeDisk(c.nodes[0], &nodepb.DescribeSegments{DiskId: 1, RequestId: 2})
-	require.EqualValues(t, 5, description.HighestGrantNumber)
-	require.Empty(t, description.GrantHolders)
-
-	h := c.startHost("host")
-	_, err := image.Attach(t.Context(), h.pool, h.newDiskGrant(config, 4, false))
-	require.ErrorContains(t, err, "already knows grant number 5")
-}
-
 func (h *testHost) newDiskGrant(config vdisk.SegmentConfig, grantNumber uint32, isIncomplete bool) *apiv1.GrantDiskResponse {
 	return &apiv1.GrantDiskResponse{
 		Disk:  &apiv1.Disk{SizeBytes: config.DiskBytes, IsIncomplete: isIncomplete},

@@ -18,8 +18,8 @@ import (
 const (
 	ProtocolName    = "drainless-store"
 	ProtocolVersion = 4
-	// MinProtocolVersion is the lowest version that a link negotiates. Version 4 adds cuts, which the feature "snapshots" keeps from its peers.
-	MinProtocolVersion = 3
+	// MinProtocolVersion is the lowest version that a link negotiates.
+	MinProtocolVersion = 4
 )
 
 // MaxFrameBytes bounds the header and payload of one encoded message.

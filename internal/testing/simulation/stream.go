@@ -233,7 +233,6 @@ func (s *stream) ReachPhase(reached migration.Phase) {
 // The rest of migration.Link shares a host's link and CPUs among several VMs.
 func (s *stream) SendBulk(send func() error) error     { return send() }
 func (s *stream) SupportsMarkers() bool                { return false }
-func (s *stream) SupportsChannels() bool               { return false }
 func (s *stream) OpenChannels() ([]vmm.Channel, error) { return nil, nil }
 func (s *stream) Flush() error                         { return nil }
 func (s *stream) AnnouncePause(time.Duration) error    { return nil }

@@ -72,11 +72,6 @@ func (l *Loader) checkRun(firstPage, pageCount uint64) error {
 	return nil
 }
 
-// LoadPages copies one page of data for each 32-bit index of indexes.
-func (l *Loader) LoadPages(indexes, data []byte) error {
-	return l.readPages(indexes, bytes.NewReader(data))
-}
-
 func (l *Loader) readPages(indexes []byte, source io.Reader) error {
 	for offset := 0; offset < len(indexes); offset += numberBytes {
 		if err := l.checkRun(uint64(byteOrder.Uint32(indexes[offset:])), 1); err != nil {

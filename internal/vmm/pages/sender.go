@@ -40,8 +40,6 @@ type SenderConfig struct {
 	OnPage func(index uint64, sent []byte)
 	// AllocatesZeroPages has the destination allocate every huge page of which any page is sent, even a zero one.
 	AllocatesZeroPages bool
-	// AppendHeader replaces Prefix and the header of a chunk of data. The Sender then sends only such chunks, and uses no channel.
-	AppendHeader func(chunk []byte, indexes []uint64) []byte
 }
 
 // Sender is the source's side of one attempt. It is not safe for concurrent use.
@@ -65,7 +63,7 @@ type Sender struct {
 // NewSender returns a Sender of memory, which must stay mapped during each Send.
 func NewSender(link Link, memory []byte, config SenderConfig) *Sender {
 	s := &Sender{link: link, memory: memory, config: config, isAllocated: make([]bool, (len(memory)+hugepage.PageBytes-1)/hugepage.PageBytes)}
-	s.streamWriter, s.hasOpenedChannels = &writer{Sender: s, sink: link.SendChunk, chunkPages: smallChunkPages}, config.AppendHeader != nil
+	s.streamWriter = &writer{Sender: s, sink: link.SendChunk, chunkPages: smallChunkPages}
 	return s
 }
 
@@ -219,10 +217,6 @@ func (w *writer) sendWindows(ctx context.Context, dirtyLog *guestmem.DirtyLog, w
 // classifyPages moves collectedPages to dataPages and zeroRuns, and has the destination allocate for the former.
 // A page that stops being zero afterwards is dirty again.
 func (w *writer) classifyPages() error {
-	if w.config.AppendHeader != nil {
-		w.dataPages = append(w.dataPages, w.collectedPages...)
-		return nil
-	}
 	w.hugeRuns = w.hugeRuns[:0]
 	for rest := w.collectedPages; len(rest) > 0; {
 		hugeIndex := rest[0] / pagesPerHugePage
@@ -279,11 +273,7 @@ func (w *writer) sendRuns(kind byte, runs []uint64) error {
 
 // sendData passes the sink views of guest memory, one for each run of pages.
 func (w *writer) sendData(indexes []uint64) error {
-	if w.config.AppendHeader != nil {
-		w.header = w.config.AppendHeader(w.header[:0], indexes)
-	} else {
-		w.header = appendHeader(append(w.header[:0], w.config.Prefix...), kindData, indexes)
-	}
+	w.header = appendHeader(append(w.header[:0], w.config.Prefix...), kindData, indexes)
 	if w.config.OnPage != nil {
 		w.observedPageCopies = w.observedPageCopies[:0]
 		for position, index := range indexes {

@@ -102,7 +102,7 @@ func (c *consoleInput) writeRequest(fifo *os.File, requestID uint64, text []byte
 
 // sendInputRequests sends the requests that the destination lacks, so that it recognizes their repetitions.
 func (o *outgoing) sendInputRequests() error {
-	if o.instance.serial == nil || !slices.Contains(o.optionalKinds, chunkInputRequests) {
+	if o.instance.serial == nil {
 		return nil
 	}
 	var encoded []byte

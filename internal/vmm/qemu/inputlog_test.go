@@ -15,7 +15,7 @@ func TestConsoleRequestsMoveWithTheGuest(t *testing.T) {
 	source, _ := newConsoleInstance(t, sourceFIFO)
 	destination, _ := newConsoleInstance(t, destinationFIFO)
 	in := &incoming{instance: destination}
-	o := &outgoing{instance: source, optionalKinds: destination.GetLoadReport(), sink: func(parts ...[]byte) error { return in.loadChunk(slices.Concat(parts...)) }}
+	o := &outgoing{instance: source, sink: func(parts ...[]byte) error { return in.loadChunk(slices.Concat(parts...)) }}
 	require.NoError(t, source.serial.input.useLog(func(log *inputLog) error {
 		for id := range uint64(requestCount) {
 			require.NoError(t, log.addRequests(inputRequest{id: id + 1, acceptedBytes: 3}))

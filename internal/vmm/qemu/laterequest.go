@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"syscall"
 
 	apiv1 "drainless/api/v1"
@@ -57,9 +56,6 @@ func (i *instance) recordProcessExit() {
 }
 
 func (o *outgoing) sendSuspendRequest() error {
-	if !slices.Contains(o.optionalKinds, chunkSuspendRequest) {
-		return errGuestSuspended
-	}
 	return o.sendChunk(chunkSuspendRequest)
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,20 +37,16 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		return err
 	}
 	o.optionalKinds, o.waitForChunkAck = optionalKinds, precopyStream{stream, o.paused}.WaitForChunkAck
-	if slices.Contains(optionalKinds, chunkPCIAddresses) {
-		// The acknowledgement keeps the pause from waiting for the destination's commands.
-		if err := o.sendPCIAddresses(ctx); err != nil {
-			return err
-		} else if _, err := stream.WaitForChunkAck(); err != nil {
-			return err
-		}
+	// The acknowledgement keeps the pause from waiting for the destination's commands.
+	if err := o.sendPCIAddresses(ctx); err != nil {
+		return err
+	} else if _, err := stream.WaitForChunkAck(); err != nil {
+		return err
 	}
-	if slices.Contains(optionalKinds, chunkNICRings) {
-		if err := o.offerNICRings(ctx, stream); err != nil {
-			return err
-		}
+	if err := o.offerNICRings(ctx, stream); err != nil {
+		return err
 	}
-	if i.canCopyPages(optionalKinds) {
+	if i.canCopyPages() {
 		if err := o.preparePageCopy(stream); err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -304,14 +303,12 @@ func (o *outgoing) SendFinal(ctx context.Context) error {
 	return o.sendChunk(chunkEnd)
 }
 
-// sendPendingInput drops the input for a destination of an earlier release, so that a guest
-// that does not read its console can still leave.
 func (o *outgoing) sendPendingInput() error {
 	if o.instance.serial == nil {
 		return nil
 	}
 	text, err := o.instance.serial.input.peekPendingInput()
-	if err != nil || len(text) == 0 || !slices.Contains(o.optionalKinds, chunkConsoleInput) {
+	if err != nil || len(text) == 0 {
 		return err
 	}
 	return o.sendChunk(chunkConsoleInput, text)

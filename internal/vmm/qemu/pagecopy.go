@@ -73,8 +73,8 @@ func CountMultifdDescriptors(spec *apiv1.VmSpec) int {
 }
 
 // canCopyPages needs a QEMU whose pre-copy may fail when the agent dies.
-func (i *instance) canCopyPages(optionalKinds []byte) bool {
-	return i.version.isAtLeast(9, 2) && usesHugePages(i.memoryBytes) && slices.Contains(optionalKinds, chunkPages)
+func (i *instance) canCopyPages() bool {
+	return i.version.isAtLeast(9, 2) && usesHugePages(i.memoryBytes)
 }
 
 // preparePageCopy precedes the first round.

@@ -2,7 +2,6 @@ package standin
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,30 +11,24 @@ import (
 	"sync/atomic"
 	"time"
 
-	"drainless/internal/platform/hugepage"
 	"drainless/internal/vmm/pages"
 	"drainless/internal/vmm/standin/spec"
 )
 
-// A chunk that begins with pagesChunkVersion belongs to package pages. Release e5a5bb6 sends
-// its pages in the other chunks, which otherwise only carry the time and end the transfer.
+// A chunk that begins with pagesChunkVersion belongs to package pages. The others
+// only carry the time and end the transfer.
 const pagesChunkVersion = 2
 
-// Such a chunk is a header, the indexes of its pages as 32-bit integers, and the
-// pages. All integers are little-endian.
+// Such a chunk is only a header. All integers are little-endian.
 //
 //	offset  bytes  field
 //	0       1      spec.LayoutVersion
 //	1       1      1 in the last chunk, else 0
-//	2       2      page count
+//	2       2      zero
 //	4       4      sequence number, from 0
 //	8       8      size of guest memory
 //	16      8      the source's monotonic time
-const (
-	chunkHeaderBytes = 24
-	pageIndexBytes   = 4
-	maxChunkPages    = 64
-)
+const chunkHeaderBytes = 24
 
 var byteOrder = binary.LittleEndian
 
@@ -46,44 +39,31 @@ type chunkHeader struct {
 	sendTime    time.Duration
 }
 
-// appendChunkPrefix appends everything of a chunk but the pages.
-func appendChunkPrefix(prefix []byte, header chunkHeader, pageIndexes []uint64) []byte {
+func appendChunkHeader(chunk []byte, header chunkHeader) []byte {
 	var finalFlag byte
 	if header.isFinal {
 		finalFlag = 1
 	}
-	prefix = byteOrder.AppendUint16(append(prefix, spec.LayoutVersion, finalFlag), uint16(len(pageIndexes)))
-	prefix = byteOrder.AppendUint32(prefix, header.sequence)
-	prefix = byteOrder.AppendUint64(prefix, header.memoryBytes)
-	prefix = byteOrder.AppendUint64(prefix, uint64(header.sendTime))
-	for _, index := range pageIndexes {
-		prefix = byteOrder.AppendUint32(prefix, uint32(index))
-	}
-	return prefix
+	chunk = byteOrder.AppendUint32(append(chunk, spec.LayoutVersion, finalFlag, 0, 0), header.sequence)
+	chunk = byteOrder.AppendUint64(chunk, header.memoryBytes)
+	return byteOrder.AppendUint64(chunk, uint64(header.sendTime))
 }
 
-// parseChunk checks the sizes of chunk.
-func parseChunk(chunk []byte) (header chunkHeader, indexes, data []byte, err error) {
-	if len(chunk) < chunkHeaderBytes {
-		return header, nil, nil, fmt.Errorf("memory chunk has %d bytes, expected at least %d", len(chunk), chunkHeaderBytes)
-	}
-	pageCount := int(byteOrder.Uint16(chunk[2:]))
-	pagesOffset := chunkHeaderBytes + pageCount*pageIndexBytes
+func parseChunk(chunk []byte) (chunkHeader, error) {
 	switch {
+	case len(chunk) != chunkHeaderBytes:
+		return chunkHeader{}, fmt.Errorf("memory chunk has %d bytes, expected %d", len(chunk), chunkHeaderBytes)
 	case chunk[0] != spec.LayoutVersion:
-		return header, nil, nil, fmt.Errorf("memory chunk has version %d, expected %d", chunk[0], spec.LayoutVersion)
-	case chunk[1] > 1:
-		return header, nil, nil, fmt.Errorf("memory chunk has unknown flags %#x", chunk[1])
-	case pageCount > maxChunkPages || len(chunk) != pagesOffset+pageCount*spec.PageBytes:
-		return header, nil, nil, fmt.Errorf("memory chunk has %d bytes for %d pages", len(chunk), pageCount)
+		return chunkHeader{}, fmt.Errorf("memory chunk has version %d, expected %d", chunk[0], spec.LayoutVersion)
+	case chunk[1] > 1 || byteOrder.Uint16(chunk[2:]) != 0:
+		return chunkHeader{}, fmt.Errorf("memory chunk has unknown flags %#x", chunk[1:4])
 	}
-	header = chunkHeader{
+	return chunkHeader{
 		isFinal:     chunk[1] == 1,
 		sequence:    byteOrder.Uint32(chunk[4:]),
 		memoryBytes: byteOrder.Uint64(chunk[8:]),
 		sendTime:    time.Duration(byteOrder.Uint64(chunk[16:])),
-	}
-	return header, chunk[chunkHeaderBytes:pagesOffset], chunk[pagesOffset:], nil
+	}, nil
 }
 
 // chunkLoader is the destination side of one memory transfer. It is safe for concurrent use.
@@ -94,8 +74,6 @@ type chunkLoader struct {
 
 	mutex         sync.Mutex
 	hasFinalChunk bool
-	// allocatedBytes have huge pages for a source of release e5a5bb6, which sends its first round in order.
-	allocatedBytes int
 	// clockShift converts the source's monotonic times to this machine's. It is
 	// too high by the shortest transit time of any chunk, and needs no agreement
 	// between wall clocks.
@@ -113,7 +91,7 @@ func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	header, indexes, data, err := parseChunk(chunk)
+	header, err := parseChunk(chunk)
 	switch {
 	case err != nil:
 		return err
@@ -123,9 +101,6 @@ func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 		return fmt.Errorf("memory chunk %d follows the last chunk", header.sequence)
 	case header.sequence != l.nextSequence.Load():
 		return fmt.Errorf("memory chunk has sequence number %d, expected %d", header.sequence, l.nextSequence.Load())
-	}
-	if err := cmp.Or(l.allocateAhead(indexes), l.pages.LoadPages(indexes, data)); err != nil {
-		return err
 	}
 	if header.isFinal {
 		if err := l.pages.Seal(); err != nil {
@@ -141,15 +116,6 @@ func (l *chunkLoader) load(chunk []byte, receiveTime time.Duration) error {
 // readPages loads a chunk of package pages. It does not hold the mutex while source blocks.
 func (l *chunkLoader) readPages(source io.Reader, sizeBytes int) error {
 	return l.pages.ReadChunk(source, sizeBytes)
-}
-
-func (l *chunkLoader) allocateAhead(indexes []byte) error {
-	if len(indexes) == 0 || len(l.memory) < hugepage.MinMemoryBytes || int(byteOrder.Uint32(indexes))*spec.PageBytes < l.allocatedBytes {
-		return nil
-	}
-	batch := l.memory[l.allocatedBytes:min(l.allocatedBytes+hugepage.BatchBytes, len(l.memory))]
-	l.allocatedBytes += len(batch)
-	return hugepage.AllocateBatch(batch)
 }
 
 func (l *chunkLoader) checkComplete() error {

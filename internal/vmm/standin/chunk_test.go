@@ -13,17 +13,19 @@ import (
 
 const chunkTestBytes = 3 * spec.PageBytes
 
-func encodeChunk(header chunkHeader, pageIndexes ...uint64) []byte {
-	chunk := appendChunkPrefix(nil, header, pageIndexes)
-	for _, index := range pageIndexes {
-		chunk = append(chunk, bytes.Repeat([]byte{byte(index + 1)}, spec.PageBytes)...)
-	}
-	return chunk
+const dataKind = 1 // Of package pages.
+
+func encodeChunk(header chunkHeader) []byte { return appendChunkHeader(nil, header) }
+
+func encodePage(index byte) []byte {
+	return append([]byte{pagesChunkVersion, dataKind, 1, 0, index, 0, 0, 0}, bytes.Repeat([]byte{index + 1}, spec.PageBytes)...)
 }
 
 func TestChunkLoaderRequiresEveryPageAndTheLastChunk(t *testing.T) {
 	loader := newChunkLoader(make([]byte, chunkTestBytes))
-	require.NoError(t, loader.load(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, sendTime: time.Hour}, 2, 0, 2), 5))
+	for _, chunk := range [][]byte{encodePage(2), encodePage(0), encodePage(2), encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, sendTime: time.Hour})} {
+		require.NoError(t, loader.load(chunk, 5))
+	}
 	require.ErrorContains(t, loader.checkComplete(), "last memory chunk")
 	last := encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, sequence: 1, isFinal: true, sendTime: time.Hour + 10})
 	require.NoError(t, loader.load(last, 30))
@@ -35,16 +37,16 @@ func TestChunkLoaderRequiresEveryPageAndTheLastChunk(t *testing.T) {
 
 func TestChunkLoaderRefusesInvalidChunks(t *testing.T) {
 	header := chunkHeader{memoryBytes: chunkTestBytes}
-	valid := encodeChunk(header, 1)
+	valid := encodeChunk(header)
 	for expected, chunk := range map[string][]byte{
-		"expected at least":  valid[:chunkHeaderBytes-1],
-		"bytes for 1 pages":  valid[:len(valid)-1],
-		"bytes for 65 pages": encodeChunk(header, make([]uint64, maxChunkPages+1)...),
-		"has version 9":      slices.Concat([]byte{9}, valid[1:]),
-		"unknown flags":      slices.Concat(valid[:1], []byte{2}, valid[2:]),
-		"has page 3":         encodeChunk(header, 0, 3),
-		"sequence number 1":  encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, sequence: 1}, 0),
-		"guest of 16384":     encodeChunk(chunkHeader{memoryBytes: 4 * spec.PageBytes}, 3),
+		"has 23 bytes":           valid[:chunkHeaderBytes-1],
+		"has 25 bytes":           slices.Concat(valid, []byte{0}),
+		"has version 9":          slices.Concat([]byte{9}, valid[1:]),
+		"unknown flags 0x020000": slices.Concat(valid[:1], []byte{2}, valid[2:]),
+		"unknown flags 0x000100": slices.Concat(valid[:2], []byte{1}, valid[3:]),
+		"has page 3":             encodePage(3),
+		"sequence number 1":      encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, sequence: 1}),
+		"guest of 16384":         encodeChunk(chunkHeader{memoryBytes: 4 * spec.PageBytes}),
 	} {
 		loader := newChunkLoader(make([]byte, chunkTestBytes))
 		require.ErrorContains(t, loader.load(chunk, 0), expected)
@@ -53,15 +55,14 @@ func TestChunkLoaderRefusesInvalidChunks(t *testing.T) {
 }
 
 func FuzzChunkLoader(f *testing.F) {
-	f.Add(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes}, 1))
+	f.Add(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes}))
 	f.Add(encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, isFinal: true}))
-	const dataKind = 1 // Of package pages.
-	f.Add(append([]byte{pagesChunkVersion, dataKind, 1, 0, 2, 0, 0, 0}, bytes.Repeat([]byte{7}, spec.PageBytes)...))
+	f.Add(encodePage(2))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		loader := newChunkLoader(make([]byte, chunkTestBytes))
 		if loader.load(chunk, 0) != nil {
 			require.Equal(t, newChunkLoader(make([]byte, chunkTestBytes)), loader)
-		} else if len(chunk) > spec.PageBytes && (chunk[0] == spec.LayoutVersion || chunk[1] == dataKind) {
+		} else if len(chunk) > spec.PageBytes && chunk[1] == dataKind {
 			require.True(t, bytes.Contains(loader.memory, chunk[len(chunk)-spec.PageBytes:]))
 		}
 	})

@@ -96,9 +96,6 @@ func newStormSpec() *apiv1.VmSpec {
 
 // testVM is what the copies of one VM share.
 type testVM struct {
-	// hasOldDestinations selects the chunks of release e5a5bb6.
-	hasOldDestinations bool
-
 	t                testing.TB
 	ctx              context.Context
 	spec             *apiv1.VmSpec
@@ -401,10 +398,9 @@ func (c *testCopy) startMigration() *testMigration {
 	return m
 }
 
-// These implement outgoingLink.
+// These implement pages.Link.
 func (m *testMigration) Flush() error                         { return nil }
 func (m *testMigration) GetMarkerTimeout() time.Duration      { return 0 }
-func (m *testMigration) SupportsChannels() bool               { return !m.source.hasOldDestinations }
 func (m *testMigration) OpenChannels() ([]vmm.Channel, error) { return nil, nil }
 func (m *testMigration) WaitForChunkAck() ([]byte, error)     { return nil, nil }
 

@@ -13,6 +13,7 @@ import (
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/pages"
 	"drainless/internal/vmm/process"
 	"drainless/internal/vmm/standin/control"
 )
@@ -150,7 +151,7 @@ func (i *instance) setPaused(isPaused bool) {
 
 // StartOutgoing sends the guest nothing, because the guest and the back ends
 // always mark the dirty log.
-func (i *instance) StartOutgoing(link outgoingLink) (*outgoing, error) {
+func (i *instance) StartOutgoing(link pages.Link) (*outgoing, error) {
 	i.listThreads()
 	if err := i.memory.populate(); err != nil {
 		return nil, err

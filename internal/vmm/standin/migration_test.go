@@ -255,7 +255,7 @@ func TestCancelledRoundLosesNoPage(t *testing.T) {
 	ctx, cancel := context.WithCancel(vm.ctx)
 	migration.editChunk = func([]byte) { cancel() }
 	require.ErrorIs(t, migration.outgoing.SendRound(ctx), context.Canceled)
-	require.GreaterOrEqual(t, migration.outgoing.GetRemainingBytes(), vm.spec.MemoryBytes-maxChunkPages*spec.PageBytes)
+	require.GreaterOrEqual(t, migration.outgoing.GetRemainingBytes(), vm.spec.MemoryBytes-64*spec.PageBytes)
 	require.ErrorContains(t, migration.destination.guest.FinishIncoming(vm.ctx), "last memory chunk")
 	require.ErrorContains(t, migration.destination.guest.Resume(vm.ctx), "incoming migration")
 	_, err := migration.source.guest.StartOutgoing(migration)
@@ -359,12 +359,12 @@ func TestLaunchLeavesNoPageFaultOnGuestMemory(t *testing.T) {
 	require.NoError(t, migration.outgoing.SendFinal(vm.ctx))
 }
 
-func TestGuestWithHugePagesMovesInBothFormats(t *testing.T) {
+func TestGuestWithHugePagesMovesTwice(t *testing.T) {
 	vmSpec := newTestSpec()
 	vmSpec.MemoryBytes = hugepage.MinMemoryBytes + 3*spec.PageBytes
 	vm := newTestVM(t, vmSpec)
 	current := vm.bootCopy()
-	for _, vm.hasOldDestinations = range []bool{true, false} {
+	for range 2 {
 		current.waitForCompletions(20)
 		current = current.migrate()
 	}

@@ -17,16 +17,10 @@ import (
 
 var errOutgoingEnded = errors.New("the outgoing migration has ended")
 
-// outgoingLink is the part of vmm.Stream that carries memory.
-type outgoingLink interface {
-	pages.Link
-	SupportsChannels() bool
-}
-
 // outgoing is the source side of one migration. It implements precopy.Memory.
 type outgoing struct {
 	instance    *instance
-	link        outgoingLink
+	link        pages.Link
 	dirtyLog    *guestmem.DirtyLog
 	isClosed    atomic.Bool
 	isThrottled atomic.Bool
@@ -40,17 +34,13 @@ type outgoing struct {
 }
 
 // newOutgoing marks all memory dirty. The caller has retained the memory.
-func newOutgoing(source *instance, link outgoingLink) (*outgoing, error) {
+func newOutgoing(source *instance, link pages.Link) (*outgoing, error) {
 	o := &outgoing{instance: source, link: link}
 	var err error
 	if o.dirtyLog, err = guestmem.WrapDirtyLog(source.memory.DirtyLog); err != nil {
 		return nil, err
 	}
-	config := pages.SenderConfig{Prefix: []byte{pagesChunkVersion}}
-	if !link.SupportsChannels() {
-		config.AppendHeader = func(chunk []byte, indexes []uint64) []byte { return o.appendHeader(chunk, indexes, false) }
-	}
-	o.sender = pages.NewSender(link, source.memory.Guest, config)
+	o.sender = pages.NewSender(link, source.memory.Guest, pages.SenderConfig{Prefix: []byte{pagesChunkVersion}})
 	o.dirtyLog.Mark(0, uint64(len(source.memory.Guest)))
 	return o, nil
 }
@@ -85,14 +75,10 @@ func (o *outgoing) sendDirtyPages(ctx context.Context, isFinal bool) error {
 	if err := cmp.Or(ctx.Err(), send(ctx, o.dirtyLog)); err != nil {
 		return err
 	}
-	o.header, o.isFinished = o.appendHeader(o.header[:0], nil, isFinal), isFinal
-	return o.link.SendChunk(o.header)
-}
-
-func (o *outgoing) appendHeader(chunk []byte, indexes []uint64, isFinal bool) []byte {
 	header := chunkHeader{isFinal: isFinal, sequence: o.nextSequence, memoryBytes: uint64(len(o.instance.memory.Guest)), sendTime: clock.Now()}
+	o.header, o.isFinished = appendChunkHeader(o.header[:0], header), isFinal
 	o.nextSequence++
-	return appendChunkPrefix(chunk, header, indexes)
+	return o.link.SendChunk(o.header)
 }
 
 func (o *outgoing) GetRemainingBytes() uint64 {

@@ -17,7 +17,9 @@ func TestLastChunkIsRefusedWhileAChannelIsInsideAChunk(t *testing.T) {
 	_, err := channel.Write(append(header, 7))
 	require.NoError(t, err)
 
-	last := encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, isFinal: true}, 0, 1)
+	require.NoError(t, loader.load(encodePage(0), 0))
+	require.NoError(t, loader.load(encodePage(1), 0))
+	last := encodeChunk(chunkHeader{memoryBytes: chunkTestBytes, isFinal: true})
 	require.ErrorContains(t, loader.load(last, 0), "has overtaken 1 chunks")
 	require.NoError(t, channel.Close())
 	require.ErrorIs(t, <-ended, io.ErrUnexpectedEOF)

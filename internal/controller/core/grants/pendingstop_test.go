@@ -17,7 +17,7 @@ import (
 // The grant appears after the boot, as when the only replica that has it returns or is the source of a rebuild.
 func TestUnfencedGrantFromBeforeABootDoesNotEndIt(t *testing.T) {
 	for name, grant := range map[string]vdisk.Grant{
-		"stop mark": vdisk.NewStopMark(0, 4),
+		"stop mark": {Number: 4, Host: vdisk.GetOperatorHolder("")},
 		"export":    {Number: 4, Host: vdisk.GetOperatorHolder("operator")},
 	} {
 		setUpCluster := func(t *testing.T) (*coretest.Cluster, *apiv1.Vm) {
