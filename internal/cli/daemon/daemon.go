@@ -104,17 +104,21 @@ func (role Role) NewCommand() *cobra.Command {
 			return cli.ExecProgram(cli.TestingProgram)
 		}
 		cli.UnlockMainThread()
-		signalContext, stopSignals := cli.CatchSignals(command.Context())
+		slog.SetDefault(NewLogger(command, level))
+		signalContext, stopSignals := catchAndLogSignals(command.Context())
 		defer stopSignals()
 		command.SetContext(signalContext)
 		if *pkiDirectory == "" {
 			return cli.FormatUsageError(`required flag "pki-directory" not set, on the command line, in the environment or in --config`)
 		}
-		// A reload and a check must end at once. At a boot, the clock may not be set yet.
-		if replace := flags.Lookup("replace"); !*isDryRun && !isRestartCheck && (replace == nil || replace.Value.String() != "true") {
-			if waitForValidity(command.Context(), *pkiDirectory, NewLogger(command, level)) != nil {
-				return nil //nolint:nilerr // A signal has ended the daemon.
-			}
+		// A reload and a check must end at once. At a boot, the clock may not be set yet, nor a file system mounted.
+		replace := flags.Lookup("replace")
+		mayWait := !*isDryRun && !isRestartCheck && (replace == nil || replace.Value.String() != "true")
+		// The units have a settings file, and are not restarted after a usage error. A mistyped command line fails at once.
+		waitsForFiles := mayWait && getSettingsPath(*configPath) != ""
+		if waitsForFiles && waitForFiles(command.Context(), func() error { _, err := pki.Load(*pkiDirectory); return err }) != nil ||
+			mayWait && waitForValidity(command.Context(), *pkiDirectory, slog.Default()) != nil {
+			return nil //nolint:nilerr // A signal has ended the daemon.
 		}
 		credentials, err := cli.LoadCredentials(*pkiDirectory, role.Name)
 		if err != nil {
@@ -131,6 +135,9 @@ func (role Role) NewCommand() *cobra.Command {
 			dependencies.Telemetry.Register(telemetry.NewCounter("dropped_log_lines_total", "Lines that standard error did not accept in time.", logQueue.GetDroppedCount))
 		}
 		run, err := role.Prepare(dependencies)
+		if err != nil && waitsForFiles && waitForFiles(command.Context(), func() error { run, err = role.Prepare(dependencies); return err }) != nil {
+			return nil //nolint:nilerr // A signal has ended the daemon.
+		}
 		if err != nil {
 			return cli.NewUsageError(err)
 		}

@@ -18,6 +18,11 @@ import (
 // addressFlags are the flags of daemons whose values are HOST:PORT.
 var addressFlags = []string{"listen", "advertise", "controllers", "etcd-peer-listen", "metrics-listen", "fault-listen"}
 
+// getSettingsPath takes the value of --config, and returns "" if the daemon has no settings file.
+func getSettingsPath(configPath string) string {
+	return cmp.Or(configPath, os.Getenv(settings.FileVariable))
+}
+
 // applySettings completes a daemon's flags from the environment and the file at configPath.
 func applySettings(flags *pflag.FlagSet, role pki.Role, configPath string) error {
 	// A copied file or an inherited variable must not open a daemon to faults.
@@ -25,7 +30,7 @@ func applySettings(flags *pflag.FlagSet, role pki.Role, configPath string) error
 	if err := settings.ApplyEnvironment(flags, string(role), os.Environ()); err != nil {
 		return err
 	}
-	if configPath = cmp.Or(configPath, os.Getenv(settings.FileVariable)); configPath != "" {
+	if configPath = getSettingsPath(configPath); configPath != "" {
 		if err := settings.ApplyFile(flags, string(role), configPath); err != nil {
 			return err
 		}

@@ -6,6 +6,8 @@
 
 **Fix.** A daemon waits until its certificate is valid. Exit code 1 would have restarted it a hundred times a second.
 
-**Cost.** None. A `--vmm-path` that is not mounted yet still exits with 2.
+A daemon with a settings file, as every unit has, also waits for a path that does not exist, such as a late mount of its `pki-directory` or a `vmm-path`. Ordering the units after `remote-fs.target` would miss mounts with `nofail`.
 
-**Test.** `TestDaemonWaitsForACertificateThatIsNotValidYet`.
+**Cost.** A mistyped path in a settings file makes the daemon wait with a warning, instead of exiting with 2. `--dry-run` and a reload still fail at once.
+
+**Test.** `TestDaemonWaitsForACertificateThatIsNotValidYet` and `TestDaemonWithASettingsFileWaitsForLateMounts`.
