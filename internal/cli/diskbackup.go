@@ -57,8 +57,8 @@ func (e *snapshotExport) loadBases(path string) ([]*image.Backup, error) {
 
 // findSharedFile returns the image or manifest of the export at basePath that an export to path would replace, or "".
 func findSharedFile(basePath, path string) string {
-	for _, used := range []string{basePath, basePath + image.ManifestSuffix} {
-		for _, replaced := range []string{path, path + image.ManifestSuffix} {
+	for _, used := range image.ListBackupFiles(basePath) {
+		for _, replaced := range image.ListBackupFiles(path) {
 			usedInfo, _ := os.Stat(used)
 			if replacedInfo, _ := os.Stat(replaced); os.SameFile(usedInfo, replacedInfo) {
 				return used
@@ -110,7 +110,7 @@ func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, d
 	return PrintResult(command, result, "%s", describe(command.Context()))
 }
 
-// writeBackup replaces the image and its manifest. After a crash between the two renames, the checksum shows the mismatch.
+// writeBackup replaces the image and its manifest together.
 func writeBackup(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantSnapshotResponse, backup *image.Backup, overwrite bool, progress *image.Progress) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -120,7 +120,7 @@ func writeBackup(ctx context.Context, client *apiclient.Client, grant *apiv1.Gra
 	if err != nil {
 		return err
 	}
-	return atomicfile.ReplaceFilesDurably([]string{backup.Path, backup.Path + image.ManifestSuffix}, func(files []*os.File) error {
+	return atomicfile.ReplaceFilesDurably(image.ListBackupFiles(backup.Path), func(files []*os.File) error {
 		manifest, err := backup.Export(source, files[0], progress)
 		if err != nil {
 			return err

@@ -3,10 +3,11 @@ package atomicfile
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2"
+	"syscall"
 )
 
 // Replace calls write with a temporary file of mode 0600, and then renames that
@@ -15,8 +16,8 @@ func Replace(path string, write func(*os.File) error) error {
 	return replaceFiles([]string{path}, func(files []*os.File) error { return write(files[0]) })
 }
 
-// ReplaceFilesDurably is ReplaceDurably for files of one directory that belong together. All are
-// complete and synced before the first rename, so only a crash between the renames separates them.
+// ReplaceFilesDurably is ReplaceDurably for files of one directory that belong together. A crash
+// between the renames leaves the later ones under hidden names, where ReadMember finds them.
 func ReplaceFilesDurably(paths []string, write func([]*os.File) error) error {
 	if err := replaceFiles(paths, write); err != nil {
 		return err
@@ -31,35 +32,76 @@ func getDirectory(path string) string {
 }
 
 func replaceFiles(paths []string, write func([]*os.File) error) error {
-	var pendingFiles []*renameio.PendingFile
+	var pendingFiles []*pendingFile
 	var files []*os.File
 	for _, path := range paths {
-		directory, err := filepath.EvalSymlinks(getDirectory(path))
+		pending, err := createPendingFile(path)
 		if err != nil {
 			return err
 		}
-		pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory))
-		if err != nil {
-			return err
-		}
-		defer pending.Cleanup() //nolint:errcheck // It removes only the temporary file of a failed call.
+		defer pending.discard()
 		pendingFiles, files = append(pendingFiles, pending), append(files, pending.File)
 	}
 	if err := write(files); err != nil {
 		return err
 	}
-	// The first file is synced by its own replacement.
-	for _, file := range files[1:] {
+	for _, file := range files {
 		if err := file.Sync(); err != nil {
 			return err
 		}
 	}
-	for _, pending := range pendingFiles {
-		if err := pending.CloseAtomicallyReplace(); err != nil {
+	return commitFiles(paths, pendingFiles)
+}
+
+// commitFiles takes synced files. The first rename replaces all of them for ReadMember.
+func commitFiles(paths []string, files []*pendingFile) error {
+	first, err := files[0].Stat()
+	if err != nil {
+		return err
+	}
+	for index, file := range files {
+		if err := file.moveTo(getStagedPath(paths[0], first, index)); err != nil {
 			return err
 		}
 	}
+	if len(files) > 1 {
+		if err := SyncPath(getDirectory(paths[0])); err != nil {
+			return err
+		}
+	}
+	previous, previousErr := os.Lstat(paths[0])
+	if err := os.Rename(files[0].temporaryPath, paths[0]); err != nil {
+		return err
+	}
+	for _, file := range files {
+		file.temporaryPath = "" // They are in use from now on.
+	}
+	for index := 1; index < len(paths); index++ {
+		if err := os.Rename(getStagedPath(paths[0], first, index), paths[index]); err != nil {
+			return err
+		}
+		if previousErr == nil {
+			_ = os.Remove(getStagedPath(paths[0], previous, index)) // It exists only after an interrupted call.
+		}
+	}
 	return nil
+}
+
+// getStagedPath returns where the member with index waits for its rename. first describes the file for firstPath.
+func getStagedPath(firstPath string, first os.FileInfo, index int) string {
+	return fmt.Sprintf("%s/%s%x-%x-%d", getDirectory(firstPath), temporaryPrefix, first.Sys().(*syscall.Stat_t).Ino, first.ModTime().UnixNano(), index)
+}
+
+// ReadMember returns the contents of paths[index] that ReplaceFilesDurably has written together with paths[0].
+func ReadMember(paths []string, index int) ([]byte, error) {
+	if firstPath, err := filepath.EvalSymlinks(paths[0]); err == nil {
+		if first, err := os.Stat(firstPath); err == nil {
+			if contents, err := os.ReadFile(getStagedPath(firstPath, first, index)); !errors.Is(err, fs.ErrNotExist) {
+				return contents, err
+			}
+		}
+	}
+	return os.ReadFile(paths[index])
 }
 
 // ReplaceDurably is Replace whose result also survives a power loss.

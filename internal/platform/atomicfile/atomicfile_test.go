@@ -2,7 +2,6 @@ package atomicfile
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -11,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"drainless/internal/testing/knownissue"
 )
 
 func TestFailedWriteKeepsTheOldContentsAndLeavesNoOtherFile(t *testing.T) {
@@ -54,11 +51,7 @@ func TestKilledWriterLeavesNoTemporaryFile(t *testing.T) {
 
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
-	var violation error
-	if len(entries) != 0 {
-		violation = fmt.Errorf("the directory has %s, expected no file", entries[0].Name())
-	}
-	knownissue.ExpectFailure(t, "killed-export-leaves-temporary-file", violation)
+	require.Empty(t, entries)
 }
 
 func TestFilesThatBelongTogetherAreReplacedOnlyIfAllAreWritten(t *testing.T) {
@@ -85,4 +78,50 @@ func TestFilesThatBelongTogetherAreReplacedOnlyIfAllAreWritten(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, entries, len(paths))
+}
+
+func TestFilesStayTogetherIfOnlyTheFirstIsRenamed(t *testing.T) {
+	directory := t.TempDir()
+	paths := []string{filepath.Join(directory, "image"), filepath.Join(directory, "manifest")}
+	replaceBoth := func(contents string) error {
+		return ReplaceFilesDurably(paths, func(files []*os.File) error {
+			return errors.Join(WriteBytes([]byte(contents))(files[0]), WriteBytes([]byte(contents))(files[1]))
+		})
+	}
+	requireContents := func(firstPath, expected string) {
+		contents, err := ReadMember([]string{firstPath, paths[1]}, 1)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(contents))
+	}
+	// A directory fails the second rename, which leaves the state of a crash before it.
+	require.NoError(t, os.Mkdir(paths[1], 0o700))
+	require.Error(t, replaceBoth("interrupted"))
+	require.NoError(t, errors.Join(os.Remove(paths[1]), os.WriteFile(paths[1], []byte("old"), 0o600)))
+	requireContents(paths[0], "interrupted")
+	linkPath := filepath.Join(t.TempDir(), "latest")
+	require.NoError(t, os.Symlink(paths[0], linkPath))
+	requireContents(linkPath, "interrupted")
+
+	require.NoError(t, replaceBoth("new"))
+	requireContents(paths[0], "new")
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, len(paths))
+}
+
+func TestNamedTemporaryFileIsCommittedOrRemoved(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "state")
+	for _, isCommitted := range []bool{false, true} {
+		pending, err := createNamedFile(path)
+		require.NoError(t, err)
+		if isCommitted {
+			require.NoError(t, commitFiles([]string{path}, []*pendingFile{pending}))
+		}
+		pending.discard()
+	}
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+	require.FileExists(t, path)
 }

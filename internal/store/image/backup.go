@@ -13,11 +13,15 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"drainless/internal/platform/atomicfile"
 	"drainless/internal/rpc/vdisk"
 )
 
 // ManifestSuffix turns the path of an exported snapshot into that of its Manifest.
 const ManifestSuffix = ".json"
+
+// ListBackupFiles returns the paths of the image and the manifest of the export at path.
+func ListBackupFiles(path string) []string { return []string{path, path + ManifestSuffix} }
 
 const manifestFormatVersion = 1
 
@@ -101,7 +105,7 @@ func parseCuts(texts []string) ([]vdisk.Version, error) {
 
 // LoadBackup reads only the manifest of the export at path.
 func LoadBackup(path string) (*Backup, error) {
-	text, err := os.ReadFile(path + ManifestSuffix)
+	text, err := atomicfile.ReadMember(ListBackupFiles(path), 1)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not the export of a snapshot: %w", path, err)
 	}

@@ -1,7 +1,11 @@
-# A killed export leaves a hidden temporary file
+# A killed export left a hidden temporary file
 
-**Cause.** `disk export` writes through `atomicfile.ReplaceDurably`, whose temporary file is beside the target and has a random name with a leading dot. The command removes it after an error, SIGINT or SIGTERM, but cannot after SIGKILL. No later export removes it. The target is unchanged.
+**Found by** the list of admitted faults (a model).
 
-**Not fixed.** `O_TMPFILE` would leave nothing, but not every file system has it. It was not tried.
+**Cause.** The temporary file had a name beside the target, and nothing could remove it after SIGKILL.
 
-**Test.** `TestKilledWriterLeavesNoTemporaryFile` is expected to fail, as `killed-export-leaves-temporary-file`. It kills a process inside `ReplaceDurably`, and does not run the command.
+**Fix.** `atomicfile` creates it with `O_TMPFILE`, and links it only when it is complete and synced. That replaces the library `renameio`, which has no such mode.
+
+**Cost.** One more system call per file. A file system without unnamed files, such as NFS, still gets a named one, and so keeps the fault. So does a kill between the link and the rename.
+
+**Test.** `TestKilledWriterLeavesNoTemporaryFile` and `TestNamedTemporaryFileIsCommittedOrRemoved`.
