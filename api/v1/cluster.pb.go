@@ -932,7 +932,8 @@ type RevokeCertificatesRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Hexadecimal. Empty revokes every certificate of this role and name that was issued until now.
 	SerialNumber string `protobuf:"bytes,3,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
-	// Accepts the name of a host or store node that the cluster does not have, and a node's name with another role.
+	// Accepts the name of a host or store node that the cluster does not have, a node's name with another role,
+	// and an unknown operator or viewer whose name resembles a known one.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

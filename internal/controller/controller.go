@@ -102,6 +102,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 		nodeGateway.SetFollowedPosition(d.member.ResumedPosition)
 	}
 	d.service = &leader.Service{Name: name, Election: election, Credentials: config.Credentials}
+	config.Credentials.GetRevocations().RecordUsage(d.signer)
 	options := config.Transport.WithRevokedPeers().GetServerOptions(clientRoles...)
 	options = append(options, listGuardOptions(config.Logger, config.Credentials.GetRevocations())...)
 	// With tens of thousands of mostly idle connections, their buffers are the largest cost.

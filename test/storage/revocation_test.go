@@ -71,6 +71,8 @@ func TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore(t *testing.T)
 		"host store-0":                  "but has store store-0",
 		"operator store-0":              "but has store store-0",
 		"store absent":                  "has no store absent",
+		"operator alcie":                `but operator "alice" has`,
+		"viewer alice":                  `but operator "alice" has`,
 		"guest bob":                     `role "guest" is invalid`,
 	} {
 		output, err := c.tryCommandAs(directory, strings.Fields("pki revoke "+command)...)

@@ -1,10 +1,16 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
+	"slices"
+	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -83,25 +89,26 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 	if err != nil {
 		return nil, apicall.NewInvalidError("%v", err)
 	}
+	serialNumber, err := parseSerialNumber(request.SerialNumber)
+	if err != nil {
+		return nil, apicall.NewInvalidError("%v", err)
+	}
 	caller, _ := transport.GetPeer(ctx) // The server has authenticated it.
 	authorityIDs := s.Credentials.ListAuthorityIDs()
 	response, err := serveCall(ctx, s, request, callOptions{}, func(c *core.Core, _ *apiv1.RevokeCertificatesRequest) (*apiv1.RevokeCertificatesResponse, error) {
 		if !c.Features.IsEnabled(feature.ScopedRevocations) {
 			authorityIDs = nil
 		}
-		serialNumbers := entry.Revocation.SerialNumbers
-		if request.SerialNumber == "" {
-			serialNumbers = s.listSparedSerialNumbers(c, entry)
-		}
-		entry.Revocation.SerialNumbers = nil
-		for _, serialNumber := range serialNumbers {
-			entry.Revocation.SerialNumbers = append(entry.Revocation.SerialNumbers, pki.ScopeSerialNumber(serialNumber, authorityIDs)...)
+		if serialNumber != "" {
+			entry.Revocation.SerialNumbers = pki.ScopeSerialNumber(serialNumber, authorityIDs)
+		} else {
+			entry.Revocation.SerialNumbers = s.listSparedSerialNumbers(c, entry, authorityIDs)
 		}
 		if entry.Contains(caller, transport.GetPeerCertificate(ctx)) {
 			return nil, apicall.NewStateError("that would revoke the certificate of this call; use another operator's, or name the serial number of another one")
 		}
 		if request.SerialNumber == "" && !request.Force {
-			if err := c.Machines.CheckRevokedName(entry.Identity); err != nil {
+			if err := cmp.Or(c.Machines.CheckRevokedName(entry.Identity), s.checkRevokedUser(entry.Identity)); err != nil {
 				return nil, err
 			}
 		}
@@ -116,11 +123,26 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 	return response, clock.Sleep(ctx, time.Until(time.Unix(entry.Revocation.MinNotBeforeUnix, 0)))
 }
 
-// listSparedSerialNumbers returns those of the certificates in use that the time of entry misses, because their issuer's clock was ahead.
-func (s *Service) listSparedSerialNumbers(c *core.Core, entry pki.RevocationEntry) (serialNumbers []string) {
-	for _, certificate := range append(s.Credentials.GetRevocations().ListFutureCertificates(entry.Identity), c.Machines.GetHostCertificate(entry.Identity)) {
-		if !entry.Revocation.Contains(certificate) {
-			serialNumbers = append(serialNumbers, certificate.SerialNumber)
+// checkRevokedUser returns an error if identity is probably a mistyped operator or viewer.
+func (s *Service) checkRevokedUser(identity pki.Identity) error {
+	if similar, isFound := s.Credentials.GetRevocations().FindSimilarUser(identity); isFound {
+		return status.Errorf(codes.NotFound, "%s has not connected to this controller, but %s has; nothing was revoked; use --force if a certificate has exactly this role and name", identity, similar)
+	}
+	return nil
+}
+
+// listSparedSerialNumbers returns the scoped ones of the certificates in use that the time of entry misses, because their issuer's clock was ahead.
+func (s *Service) listSparedSerialNumbers(c *core.Core, entry pki.RevocationEntry, authorityIDs []string) (serialNumbers []string) {
+	certificates := s.Credentials.GetRevocations().ListFutureCertificates(entry.Identity)
+	// A host's record lacks the CA.
+	if recorded := c.Machines.GetHostCertificate(entry.Identity); !slices.ContainsFunc(certificates, func(other pki.CertificateID) bool {
+		return other.SerialNumber == recorded.SerialNumber && other.NotBeforeUnix == recorded.NotBeforeUnix
+	}) {
+		certificates = append(certificates, recorded)
+	}
+	for _, certificate := range certificates {
+		if certificate.NotBeforeUnix >= entry.Revocation.MinNotBeforeUnix {
+			serialNumbers = append(serialNumbers, pki.ScopeSerialNumber(certificate.SerialNumber, certificate.ListIssuerIDs(authorityIDs))...)
 		}
 	}
 	return serialNumbers
@@ -136,12 +158,18 @@ func parseRevocation(request *apiv1.RevokeCertificatesRequest, now time.Time) (p
 	}
 	if request.SerialNumber == "" {
 		entry.Revocation.MinNotBeforeUnix = now.Unix() + 1
-		return entry, nil
 	}
-	serialNumber, isValid := new(big.Int).SetString(request.SerialNumber, 16)
-	if !isValid || serialNumber.Sign() < 0 || serialNumber.BitLen() > maxSerialNumberBits {
-		return entry, fmt.Errorf("the serial number is %.64q, expected up to %d hexadecimal digits", request.SerialNumber, maxSerialNumberBits/4)
-	}
-	entry.Revocation.SerialNumbers = []string{serialNumber.Text(16)}
 	return entry, nil
+}
+
+// parseSerialNumber also takes the forms that OpenSSL prints, with colons or "0x". It returns "" only for "".
+func parseSerialNumber(text string) (string, error) {
+	if text == "" {
+		return "", nil
+	}
+	serialNumber, isValid := new(big.Int).SetString(strings.ReplaceAll(strings.TrimPrefix(text, "0x"), ":", ""), 16)
+	if !isValid || serialNumber.Sign() < 0 || serialNumber.BitLen() > maxSerialNumberBits {
+		return "", fmt.Errorf("the serial number is %.64q, expected up to %d hexadecimal digits", text, maxSerialNumberBits/4)
+	}
+	return serialNumber.Text(16), nil
 }

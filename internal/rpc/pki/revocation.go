@@ -54,6 +54,14 @@ func ScopeSerialNumber(serialNumber string, authorityIDs []string) (scoped []str
 	return scoped
 }
 
+// ListIssuerIDs returns the key id of the CA that has signed the certificate, or trustedIDs if that is unknown or trustedIDs is empty.
+func (c CertificateID) ListIssuerIDs(trustedIDs []string) []string {
+	if issuerID, _, _ := strings.Cut(c.AuthorityIDs, ","); issuerID != "" && len(trustedIDs) > 0 {
+		return []string{issuerID}
+	}
+	return trustedIDs
+}
+
 // isListedIn takes results of ScopeSerialNumber. A certificate whose CAs are unknown counts under each.
 func (c CertificateID) isListedIn(serialNumbers []string) bool {
 	return slices.ContainsFunc(serialNumbers, func(scoped string) bool {

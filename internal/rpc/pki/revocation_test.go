@@ -87,7 +87,7 @@ func TestRevocationMatchesSerialNumbersOfAnyIdentityAndUserNamesInAnyCase(t *tes
 		{Identity{"node", RoleStore}, Identity{"node", RoleHost}, byTime, false},
 		{Identity{"NODE", RoleHost}, Identity{"node", RoleHost}, byTime, false},
 	} {
-		entry, certificate := RevocationEntry{testCase.named, testCase.revocation}, CertificateID{SerialNumber: "a", NotBeforeUnix: 1}
+		entry, certificate := RevocationEntry{Identity: testCase.named, Revocation: testCase.revocation}, CertificateID{SerialNumber: "a", NotBeforeUnix: 1}
 		list := newRevocationList(vdisk.NewVerifier(publicKey))
 		require.NoError(t, list.AddTokens(SignRevocation(vdisk.NewSigner(privateKey), entry)))
 		require.Equal(t, testCase.isRevoked, errors.Is(list.CheckCertificate(testCase.peer, certificate), ErrRevoked), "%+v", testCase)

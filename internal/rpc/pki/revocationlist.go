@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"drainless/internal/platform/atomicfile"
 	"drainless/internal/rpc/vdisk"
@@ -31,6 +30,8 @@ var ErrRevoked = errors.New("was revoked")
 type RevocationEntry struct {
 	Identity   Identity
 	Revocation Revocation
+	// FutureCertificate, if not nil, is one that a controller has accepted before its time of issue. It revokes nothing.
+	FutureCertificate *CertificateID `json:",omitempty"`
 }
 
 // Contains reports whether a RevocationList with e refuses the certificate of peer.
@@ -74,9 +75,8 @@ type RevocationList struct {
 	byIdentity map[Identity]Revocation
 	// serialNumbers has those of all entries, by their form without a CA.
 	serialNumbers map[string][]string
-	// futureCertificates has those that were checked before their NotBeforeUnix, so their issuer's clock is ahead.
-	futureCertificates map[Identity][]CertificateID
-	watchers           map[*revocationWatcher]struct{}
+	usage         certificateUsage
+	watchers      map[*revocationWatcher]struct{}
 	// path is empty without OpenFile.
 	path      string
 	saveMutex sync.Mutex
@@ -99,7 +99,7 @@ type RevocationTail struct {
 
 func newRevocationList(verify vdisk.Verifier) *RevocationList {
 	return &RevocationList{
-		verify: verify, id: rand.Uint64(), serialNumbers: map[string][]string{}, futureCertificates: map[Identity][]CertificateID{},
+		verify: verify, id: rand.Uint64(), serialNumbers: map[string][]string{},
 		hashes: map[[sha256.Size]byte]bool{}, byIdentity: map[Identity]Revocation{}, watchers: map[*revocationWatcher]struct{}{},
 	}
 }
@@ -161,6 +161,10 @@ func (l *RevocationList) addToken(token []byte) (isNew bool, err error) {
 	l.hashes[hash], l.digest = true, l.digest+binary.LittleEndian.Uint64(hash[:])
 	l.tokens, l.entries = append(l.tokens, token), append(l.entries, entry)
 	identity := normalizeIdentity(entry.Identity)
+	if entry.FutureCertificate != nil {
+		l.usage.addFutureCertificate(identity, *entry.FutureCertificate)
+		return true, nil
+	}
 	l.byIdentity[identity], _ = l.byIdentity[identity].Merge(Revocation{MinNotBeforeUnix: entry.Revocation.MinNotBeforeUnix})
 	for _, scoped := range entry.Revocation.SerialNumbers {
 		if serialNumber, _, _ := strings.Cut(scoped, authoritySeparator); !slices.Contains(l.serialNumbers[serialNumber], scoped) {
@@ -185,23 +189,15 @@ func (l *RevocationList) splitMissingEntries(entries []RevocationEntry) (missing
 	defer l.mutex.Unlock()
 	for _, entry := range entries {
 		if minNotBefore := entry.Revocation.MinNotBeforeUnix; minNotBefore > l.byIdentity[normalizeIdentity(entry.Identity)].MinNotBeforeUnix {
-			missing = append(missing, RevocationEntry{entry.Identity, Revocation{MinNotBeforeUnix: minNotBefore}})
+			missing = append(missing, RevocationEntry{Identity: entry.Identity, Revocation: Revocation{MinNotBeforeUnix: minNotBefore}})
 		}
 		for _, scoped := range entry.Revocation.SerialNumbers {
 			if serialNumber, _, _ := strings.Cut(scoped, authoritySeparator); !slices.Contains(l.serialNumbers[serialNumber], scoped) {
-				missing = append(missing, RevocationEntry{entry.Identity, Revocation{SerialNumbers: []string{scoped}}})
+				missing = append(missing, RevocationEntry{Identity: entry.Identity, Revocation: Revocation{SerialNumbers: []string{scoped}}})
 			}
 		}
 	}
 	return missing
-}
-
-// ListFutureCertificates returns the certificates of peer that this process has checked before their time of issue.
-// A revocation by time would miss them.
-func (l *RevocationList) ListFutureCertificates(peer Identity) []CertificateID {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.Clone(l.futureCertificates[normalizeIdentity(peer)])
 }
 
 func (l *RevocationList) takeRevokedWatchers() (revoked []*revocationWatcher) {
@@ -219,8 +215,12 @@ func (l *RevocationList) takeRevokedWatchers() (revoked []*revocationWatcher) {
 // CheckCertificate returns an ErrRevoked if the list has the certificate of peer.
 func (l *RevocationList) CheckCertificate(peer Identity, certificate CertificateID) error {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.checkLocked(peer, certificate)
+	err := l.checkLocked(peer, certificate)
+	l.mutex.Unlock()
+	if err == nil {
+		l.recordUse(peer, certificate)
+	}
+	return err
 }
 
 func (l *RevocationList) checkLocked(peer Identity, certificate CertificateID) error {
@@ -229,14 +229,16 @@ func (l *RevocationList) checkLocked(peer Identity, certificate CertificateID) e
 	if exists && revocation.Contains(certificate) || peer.Role != RoleController && certificate.isListedIn(l.serialNumbers[certificate.SerialNumber]) {
 		return fmt.Errorf("certificate %s of %s %w; %s", certificate.SerialNumber, peer, ErrRevoked, revocation.DescribeRemedy(certificate))
 	}
-	if certificate.NotBeforeUnix > time.Now().Unix() && !slices.Contains(l.futureCertificates[identity], certificate) {
-		l.futureCertificates[identity] = append(l.futureCertificates[identity], certificate)
-	}
 	return nil
 }
 
 // WatchCertificate is CheckCertificate. Without an error, it calls onRevoked if the certificate is revoked before stop is called.
 func (l *RevocationList) WatchCertificate(peer Identity, certificate CertificateID, onRevoked func()) (stop func(), err error) {
+	defer func() {
+		if err == nil {
+			l.recordUse(peer, certificate)
+		}
+	}()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err := l.checkLocked(peer, certificate); err != nil {

@@ -28,7 +28,7 @@ func TestRevokedSerialNumbersMatchASetUnderSeveralAuthorities(t *testing.T) {
 				expected[CertificateID{SerialNumber: serialNumber, AuthorityIDs: id}] = true
 			}
 			recorded, _ = recorded.Merge(Revocation{SerialNumbers: ScopeSerialNumber(serialNumber, trusted)})
-			require.NoError(t, list.AddEntries(vdisk.NewSigner(privateKey), RevocationEntry{identity, recorded}))
+			require.NoError(t, list.AddEntries(vdisk.NewSigner(privateKey), RevocationEntry{Identity: identity, Revocation: recorded}))
 		}
 		tail := list.GetTail(0)
 		require.Len(t, tail.Entries, len(expected), "seed %d: each revocation has one token", seed)

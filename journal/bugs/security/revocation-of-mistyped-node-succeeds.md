@@ -8,4 +8,7 @@
 
 **Fix.** The leader refuses a host or store node that it does not have, and a node's name with another role, and names the similar node. `--force` is for a certificate that never joined. Matching nodes in any case was rejected, since two can differ only in that.
 
-**Test.** `TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore`.
+**Operators and viewers.** The leader refuses an unknown one that has the name of one that has called its process, in the other role or with one typing error. Numbered names do not count.
+Refusing every unknown name or serial number was rejected: certificates are issued offline, so a leaked one that has never connected looks exactly like a misspelled one, and its revocation must work.
+
+**Test.** `TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore` and `TestOnlyAnUnknownNameWithOneTypingErrorHasASimilarUser`.

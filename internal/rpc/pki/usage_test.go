@@ -1,0 +1,48 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"drainless/internal/rpc/vdisk"
+)
+
+func newControllerList(t *testing.T) *RevocationList {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	list := newRevocationList(vdisk.NewVerifier(publicKey))
+	list.RecordUsage(vdisk.NewSigner(privateKey))
+	return list
+}
+
+func TestOnlyAnUnknownNameWithOneTypingErrorHasASimilarUser(t *testing.T) {
+	list := newControllerList(t)
+	for _, name := range []string{"Alice", "alicia", "job-1"} {
+		require.NoError(t, list.CheckCertificate(Identity{Name: name, Role: RoleOperator}, CertificateID{}))
+	}
+	for name, expected := range map[string]bool{"alice": false, "alcie": true, "alic": true, "allice": true, "alise": true, "job_1": true, "job-2": false, "job-12": false, "bob": false} {
+		_, isFound := list.FindSimilarUser(Identity{Name: name, Role: RoleOperator})
+		require.Equal(t, expected, isFound, name)
+	}
+}
+
+func TestFutureCertificatesGetABoundedNumberOfTokens(t *testing.T) {
+	list := newControllerList(t)
+	certificate := CertificateID{SerialNumber: "1", NotBeforeUnix: time.Now().Add(time.Hour).Unix()}
+	for index := range 2 * maxSharedCountPerRole {
+		identity := Identity{Name: fmt.Sprint("host-", index), Role: RoleHost}
+		require.NoError(t, list.CheckCertificate(identity, certificate))
+		require.NoError(t, list.CheckCertificate(identity, certificate))
+		require.Len(t, list.ListFutureCertificates(identity), 1)
+	}
+	operator := Identity{Name: "job", Role: RoleOperator}
+	require.NoError(t, list.CheckCertificate(operator, certificate))
+	require.Equal(t, maxSharedCountPerRole+1, list.GetTail(0).TokenCount)
+	other := newRevocationList(list.verify)
+	require.NoError(t, other.AddTokens(list.GetTail(0).Tokens...))
+	require.Equal(t, []CertificateID{certificate}, other.ListFutureCertificates(operator))
+}
