@@ -68,6 +68,11 @@ func openRuntimeDirectory(path, hostName string, isInUse bool) (*runtimeDirector
 	if len(resolvedPath) <= len(path) { // A socket's path has at most 107 bytes.
 		path = resolvedPath
 	}
+	if isInUse {
+		if err := checkSocketPaths(path); err != nil {
+			return nil, err
+		}
+	}
 	lock, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -78,6 +83,19 @@ func openRuntimeDirectory(path, hostName string, isInUse bool) (*runtimeDirector
 		return nil, fmt.Errorf("--runtime-directory %s: %w", path, err)
 	}
 	return r, nil
+}
+
+// checkSocketPaths refuses a path, such as that of a bind mount, by which a successor could not name the sockets of the running copies.
+func checkSocketPaths(path string) error {
+	const maxPathBytes = len(unix.RawSockaddrUnix{}.Path) - 1
+	// These are N.sock and qemu.sock. The others work at any length.
+	names, err := fs.Glob(os.DirFS(path), "copies/*/[0-9q]*.sock")
+	for _, name := range names {
+		if socketPath := filepath.Join(path, name); len(socketPath) > maxPathBytes {
+			return fmt.Errorf("--runtime-directory is too long: the socket %s would have %d bytes, expected at most %d", socketPath, len(socketPath), maxPathBytes)
+		}
+	}
+	return err
 }
 
 func (r *runtimeDirectory) initialize(hostName string, isInUse bool) error {

@@ -178,6 +178,23 @@ func TestRuntimeDirectoryMayBeALinkToAPathTooLongForSockets(t *testing.T) {
 	require.Empty(t, c.FinishAndCheck().LostGuests)
 }
 
+func TestReplacementByABindMountTooLongForSocketsIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startReplacementFixture(t)
+	host := c.GetNode("host-0")
+	// Only the socket for the replacement itself fits.
+	mountPath := (host.RuntimeDirectory + strings.Repeat("x", 88))[:88]
+	require.NoError(t, os.Mkdir(mountPath, 0o700))
+	if err := unix.Mount(host.RuntimeDirectory, mountPath, "", unix.MS_BIND, ""); errors.Is(err, unix.EPERM) {
+		t.Skip("mounting needs CAP_SYS_ADMIN")
+	}
+	err := host.Replace(c.Context, "--runtime-directory="+mountPath)
+	require.NoError(t, unix.Unmount(mountPath, unix.MNT_DETACH))
+	require.ErrorContains(t, err, "--runtime-directory is too long")
+	c.RequireProgress()
+	require.Empty(t, c.FinishAndCheck().LostGuests)
+}
+
 // Each file becomes unusable after the successor's checks, and a host's file becomes usable again once the successor has failed on it.
 func TestErrorsAfterTheCommitPointLeaveTheSuccessorServing(t *testing.T) {
 	t.Parallel()

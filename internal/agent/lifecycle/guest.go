@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/task"
 	"drainless/internal/handoff"
@@ -44,13 +46,14 @@ func (i *Instance) Resume(done func(error)) {
 // ctx ends. A live VMM may have the only copy of the guest, so its error must not end that copy. The
 // repetitions stay inside one call, which keeps them from following a later pause.
 func (i *Instance) retryUntilExit(ctx context.Context, action string, command func(context.Context) error) error {
+	failureLog := rate.Sometimes{First: 3, Interval: time.Minute}
 	for {
 		hasExited := task.PollSignal(i.guest.Exited())
 		err := command(ctx)
 		if err == nil || hasExited || ctx.Err() != nil || errors.Is(err, vmm.ErrNotRunning) || errors.Is(err, vmm.ErrIncomplete) {
 			return err
 		}
-		i.host.Logger.Error("could not "+action+"; retrying", "error", err)
+		failureLog.Do(func() { i.host.Logger.Error("could not "+action+"; retrying", "error", err) })
 		i.host.Scheduler.WaitForSignal(ctx, i.guest.Exited(), commandRetryInterval)
 	}
 }
