@@ -21,8 +21,12 @@ func (a *agent) newNetworkDriver(driver vmm.Driver) *network.Driver {
 	a.config.Telemetry.Register(telemetry.NewCounter("host_dropped_frames_total",
 		"Network frames that migrations from this host have lost, or could not confirm.", a.frames.droppedCount.Load))
 	return network.NewDriver(driver, network.Config{
-		Host: a.machineConfig.Host, ReportNetworks: a.reportNetworks, ReportFault: a.recordNetworkFault,
-		Networks: networks, Transport: a.config.Transport, Logger: a.logger, FindIncoming: a.findIncoming,
+		Host: a.machineConfig.Host, ReportNetworks: a.reportNetworks,
+		ReportFault: func(vmID uint64, grantNumber uint32, fault string) {
+			a.recordNetworkCheck(vmID, grantNumber, fault, false)
+		},
+		ReportPendingCheck: func(vmID uint64, grantNumber uint32) { a.recordNetworkCheck(vmID, grantNumber, "", true) },
+		Networks:           networks, Transport: a.config.Transport, Logger: a.logger, FindIncoming: a.findIncoming,
 		LoadSpec: func(directory string) *apiv1.VmSpec {
 			assignment, _ := (&instanceDirectory{path: directory}).LoadAssignment() // Without one, no tap was created.
 			return assignment.GetSpec()

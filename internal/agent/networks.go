@@ -34,14 +34,14 @@ func (a *agent) reportNetworks() {
 	}
 }
 
-func (a *agent) recordNetworkFault(vmID uint64, grantNumber uint32, fault string) {
+func (a *agent) recordNetworkCheck(vmID uint64, grantNumber uint32, fault string, isPending bool) {
 	v := a.findVM(vmID)
 	if v == nil {
 		return
 	}
 	v.RunCallback(func() {
 		if grantNumber >= v.observations.networkGrantNumber {
-			v.observations.networkFault, v.observations.networkGrantNumber = fault, grantNumber
+			v.observations.networkFault, v.observations.isNetworkCheckPending, v.observations.networkGrantNumber = fault, isPending, grantNumber
 			v.reportObservations()
 		}
 	})

@@ -19,9 +19,10 @@ type observations struct {
 	// qemuMachine is that of the instance with machineGrantNumber.
 	qemuMachine        []byte
 	machineGrantNumber uint32
-	// networkFault is that of the instance with networkGrantNumber.
-	networkFault       string
-	networkGrantNumber uint32
+	// These are those of the instance with networkGrantNumber.
+	networkFault          string
+	isNetworkCheckPending bool
+	networkGrantNumber    uint32
 }
 
 func (o *observations) addToReport(report *nodepb.CopyReport) {
@@ -30,7 +31,7 @@ func (o *observations) addToReport(report *nodepb.CopyReport) {
 		report.QemuMachine = o.qemuMachine
 	}
 	if report.GrantNumber == o.networkGrantNumber && report.State == nodepb.CopyState_COPY_STATE_RUNNING {
-		report.NetworkFault = o.networkFault
+		report.NetworkFault, report.IsNetworkCheckPending = o.networkFault, o.isNetworkCheckPending
 	}
 	if report.GrantNumber == o.uefiGrantNumber && (report.State == nodepb.CopyState_COPY_STATE_RUNNING || report.HasEndedHere) {
 		report.UefiVariables = o.uefiVariables

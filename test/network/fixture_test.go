@@ -155,8 +155,11 @@ type host struct {
 	config    network.Config
 	stopAgent func()
 	stream    vmm.Stream
-	// fault is the last that was reported for the guest, or nil.
-	fault atomic.Pointer[string]
+	// fault is the last that was reported for the guest, or nil if there has been none.
+	fault          atomic.Pointer[string]
+	isCheckPending atomic.Bool
+	// answerDelay is the time.Duration before the agent serves a connection.
+	answerDelay atomic.Int64
 }
 
 func createUplink(t *testing.T, bridgeName string) port {
@@ -198,8 +201,14 @@ func newHost(t *testing.T, authority *pkitest.Authority, name string, connection
 			}
 			return h.directory
 		},
-		ReportNetworks: func() {},
-		ReportFault:    func(_ uint64, _ uint32, fault string) { h.fault.Store(&fault) },
+		ReportNetworks:     func() {},
+		ReportPendingCheck: func(uint64, uint32) { h.isCheckPending.Store(true) },
+		ReportFault: func(_ uint64, _ uint32, fault string) {
+			if fault != "" || h.fault.Load() != nil {
+				h.fault.Store(&fault)
+			}
+			h.isCheckPending.Store(false)
+		},
 	}
 	return h
 }
@@ -214,7 +223,7 @@ func (h *host) startAgent(t *testing.T, protocolNames []string) {
 	group.Go(func() { driver.Run(ctx) })
 	group.Go(func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go driver.ServeConnection(conn)
+			time.AfterFunc(time.Duration(h.answerDelay.Load()), func() { driver.ServeConnection(conn) })
 		}
 	})
 	h.driver, h.address = driver, listener.Addr().String()

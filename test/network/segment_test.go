@@ -37,7 +37,7 @@ type switchedHost struct {
 	*host
 	t                          *testing.T
 	bridge, uplink, switchPort netlink.Link
-	isCordoned                 bool
+	isCordoned, isUnpatched    bool
 }
 
 func newLinkAttributes() netlink.LinkAttrs {
@@ -88,7 +88,7 @@ func setPeers(hosts []*switchedHost) {
 		var peers []*nodepb.NetworkPeer
 		for _, other := range hosts {
 			if other != h {
-				peers = append(peers, &nodepb.NetworkPeer{Network: testnetwork.Name, Host: other.name, Address: other.address, IsCordoned: other.isCordoned})
+				peers = append(peers, &nodepb.NetworkPeer{Network: testnetwork.Name, Host: other.name, Address: other.address, IsCordoned: other.isCordoned, IsUnpatched: other.isUnpatched})
 			}
 		}
 		h.driver.SetPeers(peers)

@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/network"
 	"drainless/internal/handoff"
+	"drainless/internal/testing/testnetwork"
 )
 
 func (h *switchedHost) getTap() netlink.Link { return getLink(h.t, h.guest.file.Name()) }
@@ -156,4 +158,58 @@ func TestBridgeWithoutAnUplinkKeepsItsAddress(t *testing.T) {
 	require.Equal(t, expectedAddress, getLink(t, h.bridge.Attrs().Name).Attrs().HardwareAddr)
 	h.stopAgent()
 	require.Equal(t, expectedAddress, getLink(t, h.bridge.Attrs().Name).Attrs().HardwareAddr)
+}
+
+func TestSlowPeersStillShowABrokenNetwork(t *testing.T) {
+	hosts := startVerifiedSegment(t, 3)
+	hosts[0].stopAgent()
+	for _, h := range hosts[1:] {
+		h.answerDelay.Store(int64(6 * time.Second))
+	}
+	require.NoError(t, moveToOtherSegment(hosts[0]))
+	startAgents(hosts[:1])
+	setPeers(hosts)
+	previousStatuses := []*apiv1.NetworkStatus{{Name: testnetwork.Name, State: unverified}}
+	require.ErrorContains(t, hosts[0].driver.CheckNetworks(t.Context(), previousStatuses), "no probe crosses")
+}
+
+func TestHealthCheckWithOnlyDisconnectedPeersIsNoPass(t *testing.T) {
+	hosts := startVerifiedSegment(t, 2)
+	previousStatuses := hosts[0].driver.ListStatuses()
+	require.NoError(t, netlink.LinkSetDown(hosts[1].bridge))
+	waitForAssertions(t, func(collector *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		assert.ErrorContains(collector, hosts[0].driver.CheckNetworks(ctx, previousStatuses), "not verified as it was")
+	})
+}
+
+func TestCordonedHostWithoutThePatchVouchesUnlessTheHostsInServiceReachEachOther(t *testing.T) {
+	hosts := startVerifiedSegment(t, 4)
+	patched, previousStatuses, otherSwitch := hosts[0], hosts[0].driver.ListStatuses(), addBridge(t)
+	patched.isCordoned, hosts[1].isCordoned, hosts[1].isUnpatched = true, true, true
+	setPeers(hosts)
+	waitForResult := func(isPassExpected bool) {
+		// A check can share probes that began before the last change.
+		waitForAssertions(t, func(collector *assert.CollectT) {
+			err := patched.driver.CheckNetworks(t.Context(), previousStatuses)
+			assert.Equal(collector, isPassExpected, err == nil, err)
+		})
+	}
+	require.NoError(t, errors.Join(netlink.LinkSetMaster(hosts[2].switchPort, otherSwitch), netlink.LinkSetMaster(hosts[3].switchPort, otherSwitch)))
+	waitForResult(false)
+	require.NoError(t, moveToOtherSegment(hosts[3]))
+	waitForResult(true)
+	hosts[1].isUnpatched = false
+	setPeers(hosts)
+	waitForResult(false)
+}
+
+func TestFirstCheckOfAGuestIsReportedAlsoWithoutAFault(t *testing.T) {
+	hosts := startVerifiedSegment(t, 2)
+	require.NoError(t, hosts[0].tryMove(hosts[1]))
+	waitForAssertions(t, func(t *assert.CollectT) { assert.True(t, hosts[1].isCheckPending.Load()) })
+	require.NoError(t, hosts[1].instance.Resume(t.Context()))
+	waitForAssertions(t, func(t *assert.CollectT) { assert.False(t, hosts[1].isCheckPending.Load()) })
+	require.Nil(t, hosts[1].fault.Load())
 }

@@ -31,6 +31,8 @@ type Config struct {
 	ReportNetworks func()
 	// ReportFault gets each change of why a guest does not reach its network. An empty fault ends the last.
 	ReportFault func(vmID uint64, grantNumber uint32, fault string)
+	// ReportPendingCheck says that a call of ReportFault follows once the guest has run, also without a fault.
+	ReportPendingCheck func(vmID uint64, grantNumber uint32)
 }
 
 // Driver is a vmm.Driver that adds NICs to the instances of another.
@@ -218,7 +220,7 @@ func (d *Driver) ServeConnection(conn transport.Conn) {
 }
 
 func (d *Driver) receiveFrames(conn transport.Conn) error {
-	peer, err := exchangePreambles(conn, Protocol)
+	peer, err := exchangePreambles(conn, Protocol, peerTimeout)
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func dialReceiver(ctx context.Context, dialer *transport.Transport, command *nod
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	peer, err := exchangePreambles(conn, Protocol)
+	peer, err := exchangePreambles(conn, Protocol, peerTimeout)
 	if err == nil {
 		err = peer.sendMessage(messageOpen, openRequest{VMID: command.Assignment.Spec.Id, AttemptID: command.Assignment.AttemptId})
 	}

@@ -188,7 +188,8 @@ func (p *guestPort) consultProgram(ctx context.Context, link linkInfo) (result c
 // watchPorts keeps a guest that has run here connected, and reports when it is not, until ctx ends.
 func (i *instance) watchPorts(ctx context.Context) {
 	var previousFault, reportedFault string
-	for needsAnnouncement := false; clock.Sleep(ctx, inspectionInterval) == nil; {
+	i.reportPendingCheck()
+	for needsAnnouncement, isPending := false, true; clock.Sleep(ctx, inspectionInterval) == nil; {
 		if !i.isActivated.Load() {
 			continue
 		}
@@ -210,8 +211,8 @@ func (i *instance) watchPorts(ctx context.Context) {
 			needsAnnouncement = !i.repeatAnnouncement()
 		}
 		// A fault must be seen twice, since the taps of a VMM that exits end before the instance does.
-		if fault != reportedFault && (fault == "" || previousFault != "") && ctx.Err() == nil {
-			reportedFault = fault
+		if (isPending || fault != reportedFault) && (fault == "" || previousFault != "") && ctx.Err() == nil {
+			reportedFault, isPending = fault, false
 			i.reportFault(fault)
 		}
 		previousFault = fault

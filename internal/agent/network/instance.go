@@ -22,7 +22,9 @@ type instance struct {
 	nics        []nic
 	ports       []*guestPort
 	reportFault func(fault string)
-	logger      *slog.Logger
+	// reportPendingCheck precedes the first reportFault.
+	reportPendingCheck func()
+	logger             *slog.Logger
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -71,6 +73,7 @@ func (d *Driver) newInstance(guest vmm.Instance, config vmm.Config, ports []*gue
 		}
 		d.config.ReportFault(config.Spec.Id, config.GrantNumber, fault)
 	}
+	i.reportPendingCheck = func() { d.config.ReportPendingCheck(config.Spec.Id, config.GrantNumber) }
 	i.ctx, i.cancel = context.WithCancel(context.Background())
 	return i
 }

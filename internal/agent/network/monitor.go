@@ -70,12 +70,13 @@ func (d *Driver) inspectProgramSegments(ctx context.Context) {
 func (s *segment) runPeerChecks(ctx context.Context) {
 	defer s.close()
 	var lastTime, lastBroadcastTime time.Time
+	var lacksAnswer bool
 	for clock.Sleep(ctx, inspectionInterval) == nil {
 		state, interval := s.getStatus().State, faultProbeInterval
-		switch state {
-		case stateVerified:
+		switch {
+		case state == stateVerified || state == stateUnverified && lacksAnswer:
 			interval = verifiedProbeInterval
-		case stateUnverified:
+		case state == stateUnverified:
 			interval = unverifiedProbeInterval
 		}
 		s.mutex.Lock()
@@ -84,7 +85,7 @@ func (s *segment) runPeerChecks(ctx context.Context) {
 		s.mutex.Unlock()
 		if hasChanged || time.Since(lastTime) >= interval {
 			skipsBroadcast := state == stateVerified && time.Since(lastBroadcastTime) < broadcastProbeInterval
-			s.checkPeers(skipsBroadcast)
+			lacksAnswer = len(s.checkPeers(ctx, skipsBroadcast)) == 0
 			if lastTime = time.Now(); !skipsBroadcast {
 				lastBroadcastTime = lastTime
 			}
@@ -152,15 +153,14 @@ func (d *Driver) checkNetwork(ctx context.Context, previous *apiv1.NetworkStatus
 		return nil
 	}
 	waitUntilConverged(ctx, func() checkResult { return s.inspectBridge().checkResult })
-	results := s.checkPeers(false)
-	for previous.State == stateVerified && len(results) == 0 && len(s.listPeers()) > 0 {
+	results := s.checkPeers(ctx, false)
+	for previous.State == stateVerified && getBestPath(results) == pathUnknown && len(s.listPeers()) > 0 && !s.getCheckResult().isFault() {
 		if clock.Sleep(ctx, inspectionInterval) != nil {
 			return errors.New("no other host has answered a probe, so the network is not verified as it was before the patch")
 		}
-		results = s.checkPeers(false)
+		results = s.checkPeers(ctx, false)
 	}
-	// Hosts with the same patch can reach each other, so they count only if no other host has exchanged probes.
-	switch path, current := cmp.Or(getBestPath(selectUncordoned(results)), getBestPath(results)), s.getStatus(); {
+	switch path, current := getPathAfterPatch(results), s.getStatus(); {
 	case current.State > max(previous.State, stateVerified):
 		return errors.New(current.Reason)
 	case previous.HasUplink && !current.HasUplink:
@@ -171,4 +171,14 @@ func (d *Driver) checkNetwork(ctx context.Context, previous *apiv1.NetworkStatus
 		return fmt.Errorf("%s, unlike before the patch", cmp.Or(current.Reason, path.String()+" to a host in service"))
 	}
 	return nil
+}
+
+// getPathAfterPatch counts hosts with the same patch, which can reach each other, only if no other host has exchanged probes.
+// A cordoned host without the patch counts too, unless a host in service reaches another and so shows where the guests are.
+func getPathAfterPatch(results []evidence) pathQuality {
+	references := selectUncordoned(results)
+	if !slices.ContainsFunc(references, func(result evidence) bool { return result.remote.otherPath == pathComplete }) {
+		references = slices.DeleteFunc(slices.Clone(results), func(result evidence) bool { return result.isCordoned && !result.isUnpatched })
+	}
+	return cmp.Or(getBestPath(references), getBestPath(results))
 }

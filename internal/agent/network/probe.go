@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -72,8 +71,8 @@ type localEndpoint struct {
 type evidence struct {
 	local, remote side
 	path          pathQuality
-	// isCordoned is that of the remote host.
-	isCordoned bool
+	// These are those of the remote host's nodepb.NetworkPeer.
+	isCordoned, isUnpatched bool
 }
 
 func (c *connection) sendJSON(kind byte, body any) error {
@@ -101,7 +100,7 @@ func (c *connection) receiveJSON(expectedKind byte, body any) error {
 
 // probePeer measures the path to peer. For an agent without probeProtocol, the remote endpoint stays zero.
 func (d *Driver) probePeer(ctx context.Context, local localEndpoint, peer *nodepb.NetworkPeer, request probeRequest) (evidence, error) {
-	result := evidence{local: side{endpoint: local.endpoint, host: d.config.Host}, remote: side{host: peer.Host}, isCordoned: peer.IsCordoned}
+	result := evidence{local: side{endpoint: local.endpoint, host: d.config.Host}, remote: side{host: peer.Host}, isCordoned: peer.IsCordoned, isUnpatched: peer.IsUnpatched}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	conn, err := d.config.Transport.WithProtocols(ListProtocolNames()).Dial(ctx, peer.Address, pki.RoleHost, peer.Host)
@@ -136,8 +135,7 @@ func (d *Driver) probePeer(ctx context.Context, local localEndpoint, peer *nodep
 }
 
 func openProbeConnection(conn transport.Conn) (*connection, error) {
-	c, err := exchangePreambles(conn, probeProtocol)
-	return c, errors.Join(err, conn.SetDeadline(time.Now().Add(exchangeTimeout)))
+	return exchangePreambles(conn, probeProtocol, exchangeTimeout)
 }
 
 // measurePath counts rounds instead of time, so a slow or frozen agent does not look like a lost frame.

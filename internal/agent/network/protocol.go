@@ -42,11 +42,11 @@ type connection struct {
 	version uint32
 }
 
-// exchangePreambles leaves conn with a deadline of peerTimeout.
-func exchangePreambles(conn transport.Conn, protocol frame.Protocol) (*connection, error) {
+// exchangePreambles leaves conn with a deadline of timeout from now.
+func exchangePreambles(conn transport.Conn, protocol frame.Protocol, timeout time.Duration) (*connection, error) {
 	c := &connection{Conn: conn, reader: frame.NewReader(conn, 2*maxFrameBytes), writer: frame.NewWriter(conn)}
 	c.version = protocol.SelectVersion(conn.NegotiatedProtocol())
-	if err := conn.SetDeadline(time.Now().Add(peerTimeout)); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return nil, err
 	}
 	_ = c.writer.WritePreamble(protocol.Name, c.version) // Flush returns any error.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sync/singleflight"
@@ -162,14 +163,18 @@ func (s *segment) requestMissingPeers() {
 // It waits for no further peer once the path to one that is not cordoned is complete.
 func (s *segment) probePeers(ctx context.Context, local localEndpoint, excludedHost string, request probeRequest) (results []evidence) {
 	peers := slices.DeleteFunc(s.listPeers(), func(peer *nodepb.NetworkPeer) bool { return peer.Host == excludedHost })
-	answers, timeout := make(chan *evidence, len(peers)), peerTimeout
+	// A check of the segment itself outlasts softTimeout until a peer has exchanged probes, since all may be slow.
+	softTimeout, timeout := peerTimeout, peerTimeout
 	if request.NeedsOtherPath {
-		timeout += peerTimeout
+		softTimeout, timeout = 2*peerTimeout, exchangeTimeout
 	}
+	answers := make(chan *evidence, len(peers))
 	for _, peer := range peers {
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
+			slowTimer := time.AfterFunc(softTimeout, func() { s.driver.needsPeers.Store(true) })
+			defer slowTimer.Stop()
 			result, err := s.driver.probePeer(ctx, local, peer, request)
 			if err != nil || result.remote.isFault() {
 				s.driver.needsPeers.Store(true)
@@ -181,26 +186,43 @@ func (s *segment) probePeers(ctx context.Context, local localEndpoint, excludedH
 			}
 		}()
 	}
+	softDeadline := time.After(softTimeout)
 	for range peers {
-		if result := <-answers; result != nil {
-			if results = append(results, *result); result.path == pathComplete && !result.isCordoned {
-				break
+		var cutoff <-chan time.Time
+		if getBestPath(results) != pathUnknown {
+			cutoff = softDeadline
+		}
+		select {
+		case result := <-answers:
+			if result == nil {
+				continue
 			}
+			if results = append(results, *result); result.path == pathComplete && !result.isCordoned {
+				return results
+			}
+		case <-cutoff:
+			return results
 		}
 	}
 	return results
 }
 
-// checkPeers updates the segment's status with new probes, and returns their evidence. Concurrent calls share them.
-func (s *segment) checkPeers(skipsBroadcast bool) []evidence {
-	results, _, _ := s.peerChecks.Do(strconv.FormatBool(skipsBroadcast), func() (any, error) {
+// checkPeers updates the segment's status with new probes, and returns their evidence. Concurrent
+// calls share them, so the end of ctx ends only the wait, which then has no evidence.
+func (s *segment) checkPeers(ctx context.Context, skipsBroadcast bool) []evidence {
+	shared := s.peerChecks.DoChan(strconv.FormatBool(skipsBroadcast), func() (any, error) {
 		local := s.inspectBridge()
 		results := s.probePeers(context.Background(), local, "", probeRequest{NeedsOtherPath: local.port != nil, skipsBroadcast: skipsBroadcast})
 		s.applyEvidence(local.endpoint, results, skipsBroadcast)
 		s.inspectBridge()
 		return results, nil
 	})
-	return results.([]evidence)
+	select {
+	case result := <-shared:
+		return result.Val.([]evidence)
+	case <-ctx.Done():
+		return nil
+	}
 }
 
 func (s *segment) applyEvidence(local endpoint, results []evidence, skipsBroadcast bool) {

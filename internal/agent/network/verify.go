@@ -44,8 +44,7 @@ func (p *guestPort) verifyForBoot(ctx context.Context) error {
 	if s := p.driver.segments[p.getNetworkName()]; s != nil && !result.isFault() {
 		ctx, cancel := context.WithTimeout(ctx, bootProbeTimeout)
 		defer cancel()
-		// Other callers may share the probes, so the timeout ends only the wait.
-		startTask(ctx, func(context.Context) { s.checkPeers(false) }).end(ctx)
+		s.checkPeers(ctx, false)
 		result = s.getCheckResult()
 	}
 	if result.isFault() && result.State != stateSuspect {

@@ -10,7 +10,11 @@ import (
 func (c *Core) applyNetworkStatuses(h *host, statuses []*apiv1.NetworkStatus) {
 	if c.networks.SetStatuses(h.Name, h.HandoffAddress, statuses); len(statuses) > 0 {
 		peers := c.networks.SelectPeers(h.Name, func(name string) networks.HostInfo {
-			return networks.HostInfo{FailureDomain: c.hosts[name].FailureDomain, IsCordoned: c.hosts[name].IsCordoned}
+			peer := c.hosts[name]
+			return networks.HostInfo{
+				FailureDomain: peer.FailureDomain, IsCordoned: peer.IsCordoned,
+				IsUnpatched: peer.HasOperatorCordon && peer.WaveId == 0 && !peer.GetPermit().IsOpen() && peer.Maintenance.GetSuspectReason() == "",
+			}
 		})
 		h.link.Send(&nodepb.HostCommand{Body: &nodepb.HostCommand_SetNetworkPeers{SetNetworkPeers: peers}})
 	}

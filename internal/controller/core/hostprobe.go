@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// hostProbeTimeout ends the wait for a store node that does not answer.
 	hostProbeTimeout    = maxHostSilence + time.Second
 	maxProbedStoreCount = 16
+	// maxOtherProbedStoreCount bounds the nodes that have no recorded disk of the host.
+	maxOtherProbedStoreCount = 1024
 )
 
 // hostProbe asks the store nodes of a disconnected host's disks whether it still sends requests.
@@ -57,6 +60,12 @@ func (c *Core) listStoresOfHost(h *host) (names []string) {
 					names = sliceset.Add(names, name)
 				}
 			}
+		}
+	}
+	// Restored records may lack the host's VMs. A node that it has never contacted answers at once.
+	for _, name := range slices.Sorted(maps.Keys(c.probeSessions)) {
+		if len(names) < maxProbedStoreCount+maxOtherProbedStoreCount {
+			names = sliceset.Add(names, name)
 		}
 	}
 	return names

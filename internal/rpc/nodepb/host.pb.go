@@ -768,7 +768,9 @@ type NetworkPeer struct {
 	Host    string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// It may have the same patch as the host that gets this peer.
-	IsCordoned    bool `protobuf:"varint,4,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
+	IsCordoned bool `protobuf:"varint,4,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
+	// Only an operator has cordoned it, and no drain or wave has released it for a patch.
+	IsUnpatched   bool `protobuf:"varint,5,opt,name=is_unpatched,json=isUnpatched,proto3" json:"is_unpatched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,13 @@ func (x *NetworkPeer) GetAddress() string {
 func (x *NetworkPeer) GetIsCordoned() bool {
 	if x != nil {
 		return x.IsCordoned
+	}
+	return false
+}
+
+func (x *NetworkPeer) GetIsUnpatched() bool {
+	if x != nil {
+		return x.IsUnpatched
 	}
 	return false
 }
@@ -919,6 +928,8 @@ type CopyReport struct {
 	DiskStallReason string `protobuf:"bytes,16,opt,name=disk_stall_reason,json=diskStallReason,proto3" json:"disk_stall_reason,omitempty"`
 	// Why a NIC of the running copy does not reach its network. Otherwise empty.
 	NetworkFault string `protobuf:"bytes,80,opt,name=network_fault,json=networkFault,proto3" json:"network_fault,omitempty"`
+	// The running copy has NICs that this agent has not checked yet, so network_fault may follow.
+	IsNetworkCheckPending bool `protobuf:"varint,81,opt,name=is_network_check_pending,json=isNetworkCheckPending,proto3" json:"is_network_check_pending,omitempty"`
 	// The flash memory with the UEFI variables, in the zlib format. Empty if the host has not read it yet.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
 	// Of the latest attempt after which the guest ran here.
@@ -1136,6 +1147,13 @@ func (x *CopyReport) GetNetworkFault() string {
 		return x.NetworkFault
 	}
 	return ""
+}
+
+func (x *CopyReport) GetIsNetworkCheckPending() bool {
+	if x != nil {
+		return x.IsNetworkCheckPending
+	}
+	return false
 }
 
 func (x *CopyReport) GetUefiVariables() []byte {
@@ -3561,14 +3579,15 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\rNetworkReport\x127\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1b.drainless.v1.NetworkStatusR\bstatuses\"?\n" +
 	"\fNetworkPeers\x12/\n" +
-	"\x05peers\x18\x01 \x03(\v2\x19.drainless.v1.NetworkPeerR\x05peers\"v\n" +
+	"\x05peers\x18\x01 \x03(\v2\x19.drainless.v1.NetworkPeerR\x05peers\"\x99\x01\n" +
 	"\vNetworkPeer\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vis_cordoned\x18\x04 \x01(\bR\n" +
-	"isCordoned\"\x0f\n" +
-	"\rHostHeartbeat\"\xbb\n" +
+	"isCordoned\x12!\n" +
+	"\fis_unpatched\x18\x05 \x01(\bR\visUnpatched\"\x0f\n" +
+	"\rHostHeartbeat\"\xf4\n" +
 	"\n" +
 	"\n" +
 	"CopyReport\x12&\n" +
@@ -3600,7 +3619,8 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"guestState\x12,\n" +
 	"\x12guest_state_detail\x18\x0f \x01(\tR\x10guestStateDetail\x12*\n" +
 	"\x11disk_stall_reason\x18\x10 \x01(\tR\x0fdiskStallReason\x12#\n" +
-	"\rnetwork_fault\x18P \x01(\tR\fnetworkFault\x12%\n" +
+	"\rnetwork_fault\x18P \x01(\tR\fnetworkFault\x127\n" +
+	"\x18is_network_check_pending\x18Q \x01(\bR\x15isNetworkCheckPending\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x129\n" +
 	"\vdisk_impact\x18\x1f \x01(\v2\x18.drainless.v1.DiskImpactR\n" +
 	"diskImpact\x12!\n" +

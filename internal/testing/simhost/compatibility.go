@@ -46,6 +46,7 @@ func (h *Host) launchMachine(spec *apiv1.VmSpec, isIncoming bool) error {
 }
 
 func (h *Host) addMachineToReport(report *nodepb.CopyReport) {
+	report.IsNetworkCheckPending = h.NeverChecksNetworks && report.State == nodepb.CopyState_COPY_STATE_RUNNING
 	if v, _ := h.vms.Get(report.VmId); v != nil && v.copy != nil && report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED {
 		report.BridgeDiskIds, report.HasDiskSettings = v.copy.assignment.Spec.ListBridgeDiskIDs(), v.copy.assignment.Spec.HasDiskSettings()
 	}

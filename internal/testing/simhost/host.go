@@ -50,6 +50,8 @@ type Host struct {
 	DiskChangeError error
 	// LosesStoreAtResume makes each copy that resumes report a stall, and never hold its disks.
 	LosesStoreAtResume bool
+	// NeverChecksNetworks makes each running copy report that the check of its NICs is pending.
+	NeverChecksNetworks bool
 	// ResumeDelay is the time from the start of a copy's disks to its guest's first step.
 	ResumeDelay time.Duration
 	// ShutdownDelay is how long a guest takes to power off when it is asked to.

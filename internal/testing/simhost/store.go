@@ -35,6 +35,7 @@ type Store struct {
 	Address, FailureDomain, MountPoint string
 	Origin                             *nodepb.Origin
 	Features                           []string
+	CanProbeHosts                      bool
 	// Health has the fields of its heartbeats that describe its disk. Each replica adds ReplicaBytes to LiveBytes.
 	Health       *nodepb.StoreHeartbeat
 	ReplicaBytes uint64
@@ -149,7 +150,7 @@ func (s *Store) Connect(link *Link[nodepb.StoreMessage]) {
 	s.link = link
 	hello := &nodepb.StoreHello{
 		Features: s.Features, Address: s.Address, FailureDomain: s.FailureDomain, MountPoint: s.MountPoint, Origin: s.Origin, MachineId: s.Origin.GetMachineId(),
-		Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered, Boots: s.image.boots,
+		Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered, Boots: s.image.boots, CanProbeHosts: s.CanProbeHosts,
 	}
 	for _, key := range s.listKeys() {
 		hello.Segments = append(hello.Segments, s.buildReport(key))

@@ -6,6 +6,9 @@
 
 **Fix.** A peer is marked as cordoned. Such a peer neither ends a check nor proves `broken`, and vouches after a patch only if no other host has exchanged probes. A check that no peer answers is repeated, and then fails.
 
-**Cost.** One field. A wave halts if every peer in service is cut off itself.
+A healthy host then failed if every peer in service was cut off itself. So a peer that only an operator has cordoned, and that no drain or wave has released, vouches if no peer in service reaches another host.
+The agents alone cannot decide that: one host in service and two in a wrong VLAN see the same probes as one cut-off host in service and two healthy ones.
 
-**Test.** `TestPatchedHostsThatReachOnlyEachOtherFailTheirChecks` and `TestHealthCheckWithoutAnAnswerIsNoPass`.
+**Cost.** Two fields. A host still fails if it reaches only hosts that may have its patch, since nothing then shows that it works.
+
+**Test.** `TestPatchedHostsThatReachOnlyEachOtherFailTheirChecks` and `TestHealthCheckWithoutAnAnswerIsNoPass`, and `TestCordonedHostWithoutThePatchVouchesUnlessTheHostsInServiceReachEachOther`.

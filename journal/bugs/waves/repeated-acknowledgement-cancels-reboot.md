@@ -4,9 +4,9 @@
 
 **Cause.** After a runner's report, a plain acknowledgement means that no reboot follows, as the manual of 0.4.0 says. The operator's own first acknowledgement left the same state as such a report.
 
-**Fix.** An operator's acknowledgement, and the report of a runner that had been silent, clear the claim in the wave's entry. Later plain ones are then refused, and name `--no-reboot`.
+**Fix.** An operator's acknowledgement, and any report of a runner that had been silent, clear the claim in the wave's entry. Later plain ones are then refused, and name `--no-reboot`.
 Refusing every plain one after a hook was rejected, since it would break the documented command of 0.4.0.
 
 **Cost.** None.
 
-**Test.** `TestPlainAcknowledgementAfterAnAbandonedHookKeepsTheWaitForAReboot`.
+**Test.** `TestPlainAcknowledgementAfterAnAbandonedHookKeepsTheWaitForAReboot` and `TestLateAcknowledgementAfterASilentRunnerHasReturnedKeepsTheWaitForAReboot`.

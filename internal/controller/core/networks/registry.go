@@ -64,7 +64,8 @@ func (r *Registry) ListStatuses(hostName string) []*apiv1.NetworkStatus {
 // HostInfo is what SelectPeers needs of a host.
 type HostInfo struct {
 	FailureDomain string
-	IsCordoned    bool
+	// These go into its nodepb.NetworkPeer.
+	IsCordoned, IsUnpatched bool
 }
 
 // SelectPeers starts from both neighbors of hostName in the order of names, which probably share its rack, and from
@@ -89,7 +90,7 @@ func (r *Registry) SelectPeers(hostName string, getHost func(hostName string) Ho
 				name, m, _ := members.GetAt((ownIndex + search.offset + distance*search.step + 2*count) % count)
 				info := getHost(name)
 				if rank := rankPeer(m, info, search.isFar, usedDomains); rank < bestRank && !slices.Contains(usedNames, name) {
-					best, bestRank = &nodepb.NetworkPeer{Network: status.Name, Host: name, Address: m.address, IsCordoned: info.IsCordoned}, rank
+					best, bestRank = &nodepb.NetworkPeer{Network: status.Name, Host: name, Address: m.address, IsCordoned: info.IsCordoned, IsUnpatched: info.IsUnpatched}, rank
 				}
 			}
 			if best != nil {

@@ -50,6 +50,10 @@ func (service Service) ClaimWaveHosts(request *apiv1.ClaimWaveHostsRequest) (*ap
 	}
 	for _, name := range request.RunningNames {
 		if member, _ := w.patch.members.Get(name); member != nil {
+			if member.host.IsHookAbandoned() && member.stored.ClaimId != 0 {
+				member.edit().ClaimId = 0 // As in applyAcknowledgement, an operator's call may be outstanding.
+				s.writes.Flush()
+			}
 			member.host.ReportHook()
 		}
 	}

@@ -69,6 +69,7 @@ func (s *Scheduler) OnVMReconciled(v *VM) {
 	}
 	v.isStallHandled = stallReason != "" && v.GetShownState() != apiv1.VmState_VM_STATE_CRASHED
 	s.updateGuestCrash(v)
+	s.updateNetworkCheck(v)
 }
 
 // OnAttemptClosed is called last in the group that saves the VM and its final attempt.

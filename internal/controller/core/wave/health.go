@@ -54,8 +54,8 @@ func addSampleVMs(stored *record.WaveHost, h *Host) {
 			}
 			continue
 		}
-		// The agent reads only the VMM of a sample.
-		sample := proto.CloneOf(&apiv1.VmSpec{Vmm: v.Spec.Vmm})
+		// The agent reads only the VMM of a sample, and hasLostItsMemory its size.
+		sample := proto.CloneOf(&apiv1.VmSpec{Vmm: v.Spec.Vmm, MemoryBytes: v.Spec.MemoryBytes})
 		if qemu != nil {
 			sample.GetQemu().KernelCommandLine = ""
 		}
@@ -127,6 +127,12 @@ func (s *Scheduler) sendHealthCheck(member *Member) {
 
 // hasLostItsMemory reports whether the host had VMs, and now has less memory than each of them needs.
 func (s *Scheduler) hasLostItsMemory(member *Member) (hasLost bool) {
+	// A VM may have grown since it left.
+	if slices.ContainsFunc(member.stored.SampleSpecs, func(spec *apiv1.VmSpec) bool {
+		return spec.MemoryBytes != 0 && spec.MemoryBytes <= member.host.MemoryBytes
+	}) {
+		return false
+	}
 	for _, id := range slices.Concat(member.stored.SampleVmIds, member.stored.FallbackVmIds) {
 		if v := s.environment.GetVM(id); v != nil {
 			if hasLost = v.Spec.MemoryBytes > member.host.MemoryBytes; !hasLost {

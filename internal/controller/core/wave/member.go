@@ -156,7 +156,9 @@ func (s *Scheduler) failWaveHost(member *Member, reason string) {
 	if w.edit().ChargedFailureCount++; w.stored.ChargedFailureCount > w.patch.GetFailureBudget() && w.hosts.Len() > 0 {
 		s.haltWave(w, fmt.Sprintf("the failure budget of %d is exceeded; the last host to fail was %s: %s", w.patch.GetFailureBudget(), member.Name, member.Reason))
 	}
-	if failed, hostCount := w.listStageFailures(member.Stage); member.Stage != 0 && len(failed) == (hostCount+1)/2 {
+	// A stage that had failed before the last resume does not halt the wave again.
+	failed, hostCount := w.listStageFailures(member.Stage)
+	if limit := (hostCount + 1) / 2; member.Stage != 0 && len(failed) >= limit && len(failed)-int(w.stored.ChargedFailureCount) < limit {
 		s.failStage(w, failed, hostCount)
 	}
 }

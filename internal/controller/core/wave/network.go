@@ -2,9 +2,13 @@ package wave
 
 import (
 	"fmt"
+	"time"
 
 	apiv1 "drainless/api/v1"
 )
+
+// networkCheckTimeout covers an operator's program that activates a NIC and then checks it, for up to 10 s each.
+const networkCheckTimeout = 30 * time.Second
 
 // recordPreviousNetworks keeps the first statuses, since a retry may find them as a bad patch has left them.
 func (s *Scheduler) recordPreviousNetworks(member *Member) {
@@ -34,4 +38,49 @@ func (s *Scheduler) countNetworkImpact(w *Wave, v *VM, a *Attempt) {
 	case state != apiv1.NetworkState_NETWORK_STATE_VERIFIED:
 		w.edit().Drain.UnverifiedNetworkCount++
 	}
+}
+
+// updateNetworkCheck tells the open plain drain that has moved v whether its new host has yet to check its NICs.
+func (s *Scheduler) updateNetworkCheck(v *VM) {
+	w := s.getWave(v.Arrival.GetWaveId())
+	if w == nil || w.patch != nil || w.EndUnixNs != 0 {
+		return
+	}
+	if v.GetOwnerReport().GetIsNetworkCheckPending() && !s.clock.IsDeadlineReached(v.getNetworkCheckDeadline()) {
+		w.uncheckedVMIDs.Insert(v.Spec.Id)
+	} else if w.uncheckedVMIDs.Contains(v.Spec.Id) {
+		if report := v.GetOwnerReport(); report != nil && !report.IsNetworkCheckPending {
+			w.uncheckedVMIDs.Delete(v.Spec.Id)
+		}
+		s.waveQueue.Push(w)
+	}
+}
+
+// listUncheckedVMs returns those of Wave.uncheckedVMIDs that still run where w has moved them.
+func (s *Scheduler) listUncheckedVMs(w *Wave) (vms []*VM) {
+	for _, id := range w.uncheckedVMIDs.Keys() {
+		if v := s.environment.GetVM(id); v != nil && v.IsActive && v.Arrival.GetWaveId() == w.Id && v.Arrival.AttemptId == v.Owner.AttemptId {
+			vms = append(vms, v)
+		}
+	}
+	return vms
+}
+
+// waitForNetworkChecks reports whether a plain drain, which has no host left, must stay open because its result is not known yet.
+func (s *Scheduler) waitForNetworkChecks(w *Wave) bool {
+	var deadline time.Time
+	for _, v := range s.listUncheckedVMs(w) {
+		if v.getNetworkCheckDeadline().After(deadline) {
+			deadline = v.getNetworkCheckDeadline()
+		}
+	}
+	if s.clock.IsDeadlineReached(deadline) {
+		return w.CompletedCount > 0 && !s.environment.IsWarm()
+	}
+	s.clock.SetAlarm(&w.networkCheckAlarm, deadline, func() { s.waveQueue.Push(w) })
+	return true
+}
+
+func (v *VM) getNetworkCheckDeadline() time.Time {
+	return time.Unix(0, v.Arrival.UnixNs).Add(networkCheckTimeout)
 }

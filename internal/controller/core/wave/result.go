@@ -44,6 +44,9 @@ func (s *Scheduler) listUnresolved(w *Wave) (unresolved []*apiv1.DrainBlocker) {
 	for _, v := range s.listStalledVMs(w) {
 		unresolved = append(unresolved, &apiv1.DrainBlocker{Host: v.Owner.Host, VmName: v.Spec.Name, Reason: v.GetStallReason()})
 	}
+	for _, v := range s.listUncheckedVMs(w) {
+		unresolved = append(unresolved, &apiv1.DrainBlocker{Host: v.Owner.Host, VmName: v.Spec.Name, Reason: "its host has not checked its network since its move"})
+	}
 	if w.patch == nil {
 		return unresolved
 	}

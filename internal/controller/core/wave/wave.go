@@ -64,6 +64,9 @@ type Wave struct {
 	openNotices btree.Map[uint64, *notice]
 	// exchangeTime is that of the last call of a notice runner in this term.
 	exchangeTime time.Time
+	// uncheckedVMIDs has the VMs whose network check a plain drain may have to wait for.
+	uncheckedVMIDs    btree.Set[uint64]
+	networkCheckAlarm timers.Alarm
 	// patch is nil for a plain drain, whose hosts all drain at once and leave when they are safe.
 	patch *patchState
 }
@@ -173,7 +176,7 @@ func (s *Scheduler) UpdateSlot(a *Attempt, hasTimedOut bool) {
 		awaited = a.destination
 	}
 	switch {
-	case ownership.IsInDoubt(a.State) || hasTimedOut || awaited.IsUnreachable():
+	case ownership.IsInDoubt(a.State) || hasTimedOut || awaited.IsUnreachable() || s.hasStalledAfterArrival(a):
 		s.setSlot(a, slotNone)
 	case a.BarrierUnixNs != 0 || a.State != migrationInProgress || a.Phase > apiv1.HandoffPhase_HANDOFF_PHASE_PREPARED:
 		s.setSlot(a, slotPastBarrier)
@@ -182,6 +185,11 @@ func (s *Scheduler) UpdateSlot(a *Attempt, hasTimedOut bool) {
 	default:
 		s.setSlot(a, slotPreparing)
 	}
+}
+
+// hasStalledAfterArrival is only for a wave with a policy, which that stall has halted. In a plain drain the slot limits the harm.
+func (s *Scheduler) hasStalledAfterArrival(a *Attempt) bool {
+	return a.wave.patch != nil && a.stored.HasArrived && s.environment.GetVM(a.VmId).GetStallReason() != ""
 }
 
 func (s *Scheduler) setSlot(a *Attempt, slot slotState) {
@@ -227,7 +235,7 @@ func (s *Scheduler) reconcileWave(w *Wave) {
 	if s.isBarrierComplete(w) {
 		s.releaseBarrier(w)
 	}
-	if w.hosts.Len() == 0 && w.EndUnixNs == 0 && (w.patch == nil || w.stored.State == waveAborted) {
+	if w.hosts.Len() == 0 && w.EndUnixNs == 0 && (w.stored.State == waveAborted || w.patch == nil && !s.waitForNetworkChecks(w)) {
 		s.endWave(w)
 	}
 }
