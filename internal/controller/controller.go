@@ -25,6 +25,7 @@ import (
 	"drainless/internal/controller/leader"
 	"drainless/internal/controller/metrics"
 	"drainless/internal/controller/relay"
+	"drainless/internal/platform/fdtable"
 	"drainless/internal/platform/garbage"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
@@ -82,6 +83,12 @@ func Run(ctx context.Context, config Config) error {
 
 func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	config := d.config
+	descriptorLimit, err := fdtable.GetLimit()
+	if err != nil {
+		return err
+	}
+	// etcd exits if it cannot open a file. Nodes leave connections to operators and to the other controllers.
+	maxConnectionCount, maxNodeCount := descriptorLimit/8*7, descriptorLimit/4*3
 	client, closeEtcd, err := d.openEtcd(ctx, listener)
 	if err != nil {
 		return err
@@ -97,6 +104,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	election.NewIndex = func() etcd.Index { return core.NewIndex() }
 	nodeGateway := gateway.New(gateway.Config{
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
+		MaxNodeCount: maxNodeCount,
 	})
 	if d.gateway = nodeGateway; d.member != nil {
 		nodeGateway.SetFollowedPosition(d.member.ResumedPosition)
@@ -118,7 +126,9 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	config.Logger.Info("controller started", "address", config.Advertise)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Serve(transport.LimitHandshakes(listener)) })
+	group.Go(func() error {
+		return server.Serve(transport.LimitHandshakes(transport.LimitConnections(listener.(*net.TCPListener), maxConnectionCount)))
+	})
 	group.Go(func() error {
 		defer server.Stop()
 		return d.runTerms(ctx, election)

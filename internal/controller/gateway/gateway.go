@@ -58,6 +58,8 @@ type Config struct {
 	// Address is where the others reach this controller.
 	Address string
 	Origin  *nodepb.Origin
+	// MaxNodeCount bounds the streams. A node beyond it is refused, and tries the next controller.
+	MaxNodeCount int
 	// GetLeader is etcd.Election.GetLeader.
 	GetLeader func() (leadership *record.Leadership, isLive bool, termChanged <-chan struct{})
 }
@@ -233,6 +235,19 @@ func (g *Gateway) reportHealth(link *leaderLink) {
 			link.send(&relay.Envelope{Body: &relay.Envelope_GatewayHealth{GatewayHealth: &relay.GatewayHealth{IsBehind: !isLive, HasDeferredHellos: hasDeferredHellos}}})
 		}
 	}
+}
+
+// addSession sets *id before receiver can get a command.
+func (g *Gateway) addSession(receiver commandReceiver, id *uint64) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.sessions) >= g.config.MaxNodeCount {
+		return status.Errorf(codes.Unavailable, "this controller has %d nodes, which use three quarters of its descriptor limit; raise its LimitNOFILE, or add controllers", len(g.sessions))
+	}
+	g.lastSession++
+	*id = g.lastSession
+	g.sessions[*id] = receiver
+	return nil
 }
 
 // ConnectHost implements nodepb.HostServiceServer.

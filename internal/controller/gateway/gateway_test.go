@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/nodepb"
 )
 
 func TestGatewayKeepsItsNodesWhileTheLeaderMarksTheRecords(t *testing.T) {
@@ -29,4 +32,21 @@ func TestGatewayKeepsItsNodesWhileTheLeaderMarksTheRecords(t *testing.T) {
 		require.NoError(t, g.Run(ctx))
 		require.Equal(t, test.isIsolated, g.isIsolated(), name)
 	}
+}
+
+func TestNodeBeyondTheLimitIsRefusedUntilAStreamEnds(t *testing.T) {
+	g := New(Config{MaxNodeCount: 2})
+	var sessions [3]session[nodepb.HostMessage, nodepb.HostCommand]
+	addSession := func(index int) error {
+		sessions[index].gateway = g
+		return g.addSession(&sessions[index], &sessions[index].id)
+	}
+	require.NoError(t, addSession(0))
+	require.NoError(t, addSession(1))
+	err := addSession(2)
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	require.ErrorContains(t, err, "LimitNOFILE")
+	sessions[0].close()
+	require.NoError(t, addSession(2))
+	require.Len(t, g.sessions, 2)
 }

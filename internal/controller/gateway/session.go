@@ -87,11 +87,10 @@ func serveNode[Message, Command any](g *Gateway, role pki.Role, stream grpc.Bidi
 	s := &session[Message, Command]{gateway: g, node: identity.Name, role: role, stamp: nodelink.GetStamp(ctx), stream: stream, cancel: cancel, mirror: state}
 	s.certificate = transport.GetPeerCertificate(ctx)
 	s.expectsPosition, s.canWitness = s.position.RecordStream(ctx), nodelink.CanWitness(ctx)
-	g.mutex.Lock()
-	g.lastSession++
-	s.id = g.lastSession
-	g.sessions[s.id] = s
-	g.mutex.Unlock()
+	if err := g.addSession(s, &s.id); err != nil {
+		g.refusalLog.Do(func() { g.config.Logger.Warn("refusing a node", "node", s.node, "error", err) })
+		return err
+	}
 	defer s.close()
 
 	go func() { cancel(s.receiveMessages()) }()

@@ -6,6 +6,8 @@ package fdtable
 
 import (
 	"fmt"
+	"math"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,13 +15,20 @@ import (
 // reservedCount is enough for about 400 disks of 8 queues.
 const reservedCount = 16384
 
+// GetLimit returns the number of descriptors that the process may have.
+func GetLimit() (int, error) {
+	var limit unix.Rlimit
+	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, math.MaxInt32)), os.NewSyscallError("getrlimit", err)
+}
+
 // Grow allocates the table, unless it has its size. openDescriptor is any open one.
 func Grow(openDescriptor uintptr) error {
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+	limit, err := GetLimit()
+	if err != nil {
 		return err
 	}
-	duplicate, err := unix.FcntlInt(openDescriptor, unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, reservedCount))-1)
+	duplicate, err := unix.FcntlInt(openDescriptor, unix.F_DUPFD_CLOEXEC, min(limit, reservedCount)-1)
 	if err != nil {
 		return fmt.Errorf("grow the descriptor table: %w", err)
 	}
