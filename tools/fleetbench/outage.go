@@ -169,9 +169,11 @@ func (b *benchmark) killThirdOfStores(ctx context.Context) error {
 				return time.Now().After(endTime)
 			})
 			b.printTarget(progress.lastCount < progress.maxCount, "segments rebuilt in the first minute", "%d of %d", progress.maxCount-progress.lastCount, progress.maxCount)
-			for _, s := range killed {
-				b.fleet.Update(func(*simhost.World) { s.Start() })
-			}
+			b.fleet.Update(func(*simhost.World) {
+				for _, s := range killed {
+					s.Start()
+				}
+			})
 			return cmp.Or(err, b.waitForAllNodes(ctx))
 		})
 	})

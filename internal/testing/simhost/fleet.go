@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
+	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 )
@@ -17,6 +18,7 @@ import (
 const (
 	clockInterval     = 2 * time.Millisecond
 	maxQueuedMessages = 4096
+	startPollInterval = 250 * time.Millisecond
 	// storeSlotCount store nodes at a time may be between their dial and their Hello.
 	storeSlotCount = 64
 )
@@ -78,12 +80,27 @@ func (f *Fleet) ConnectHost(ctx context.Context, config nodelink.Config, h *Host
 
 // ConnectStore is ConnectHost for a store node.
 func (f *Fleet) ConnectStore(ctx context.Context, config nodelink.Config, s *Store) error {
-	return nodelink.Run(ctx, config, f.openStore, func(ctx context.Context, stream nodelink.StoreStream) error {
+	open := func(streamCtx context.Context, connection grpc.ClientConnInterface) (nodelink.StoreStream, error) {
+		// A node that is down costs the controllers no handshake.
+		for !f.isUp(s) {
+			if err := clock.Sleep(ctx, startPollInterval); err != nil {
+				return nil, err
+			}
+		}
+		return f.openStore(streamCtx, connection)
+	}
+	return nodelink.Run(ctx, config, open, func(ctx context.Context, stream nodelink.StoreStream) error {
 		return serveStream(ctx, f, s, stream, func() error {
 			f.Update(func(*World) { s.SendHeartbeat() })
 			return nil
 		})
 	})
+}
+
+func (f *Fleet) isUp(s *Store) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return s.IsUp()
 }
 
 // openStore waits for a slot. A stream that waited for its Hello while open would time out just after it, and so would every later one.
