@@ -32,7 +32,7 @@ On 32 cores, with all 2,010 guests at 1 IOPS, a whole handoff with its pause and
 
 ## Attempts start with idle time
 
-A source starts its next attempt when its mean CPU has been idle for 30 ms since the previous one. The rate is then proportional to the idle share, also if many agents share a machine, so idle time remains. A limit of 250 ms keeps a saturated host draining.
+A source starts its next attempt when its mean CPU has been idle for 30 ms since the previous one ([now 10 ms](#ten-milliseconds)). The rate is then proportional to the idle share, also if many agents share a machine, so idle time remains. A limit of 250 ms keeps a saturated host draining.
 
 | `storm-large-disks.yaml` without `synchronized` | Wave, s | Longest request, ms | Over 200 ms | Stall p99, ms |
 |---|---|---|---|---|
@@ -78,6 +78,20 @@ A host now saves up to four turns while it starts no attempt. The sustained rate
 The quarters ran side by side on separate cores, and one with two turns had 0, 0 and 0. The one turn of `many-to-few` is the final code with that constant changed. Without load slots, `noisy-neighbour` took 8.7 s in one run, so they were not the cause.
 
 **Cost.** The commit p99 gives back the 1 ms that the slower wave had gained.
+
+## Ten milliseconds
+
+With 30 ms per turn, `paced.yaml` took 26 s against 18 to 20 on 49cfade5: a third of its CPU time is idle, so its attempts started 100 ms apart. Each cell has three alternating runs on 32 cores, of 760d18aa and of that commit with the constant changed.
+
+| | 30 ms | **10 ms** |
+|---|---|---|
+| `paced`, s | 26.0, 26.7, 26.5 | 17.8, 17.7, 17.4 |
+| `storm-large-disks` without `synchronized`: longest request, ms | 137, 150, 110 | 117, 107, 116 |
+| Its request p99, ms | 34, 54, 37 | 48, 44, 53 |
+| A quarter of it on 6 of the cores: longest request, ms | 408, 561, 219 | 234, 440, 739 |
+| `many-to-few`: longest request, ms | 48, 77, 71 | 95, 79, 70 |
+
+No request of the two whole scenarios takes over 200 ms with either value. The quarter misses that with both on this machine, unlike in the runs above.
 
 ## What stands in the way
 

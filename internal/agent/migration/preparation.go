@@ -10,7 +10,7 @@ import (
 // See journal/decisions/handoff-cpu-time.md for the measurements behind these values.
 const (
 	// idleTimePerPreparation must pass on the mean CPU between the starts of two attempts.
-	idleTimePerPreparation = 30 * time.Millisecond
+	idleTimePerPreparation = 10 * time.Millisecond
 	// maxPreparationInterval keeps a host without idle time from delaying its attempts indefinitely.
 	maxPreparationInterval = 250 * time.Millisecond
 	// preparationBurstCount bounds the turns that a host saves while it starts no attempt.
