@@ -106,6 +106,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
 		MaxNodeCount: maxNodeCount,
 	})
+	election.GetContactTime = nodeGateway.GetContactTime
 	if d.gateway = nodeGateway; d.member != nil {
 		nodeGateway.SetFollowedPosition(d.member.ResumedPosition)
 	}

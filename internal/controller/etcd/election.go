@@ -70,6 +70,9 @@ type Index interface {
 type Election struct {
 	// NewIndex, unless nil, returns an empty Index. Set it before WaitForTerm.
 	NewIndex func() Index
+	// GetContactTime, unless nil, returns when the leader of a term last sent this controller anything
+	// outside etcd, or the zero time. Set it before WaitForTerm.
+	GetContactTime func(termNumber uint64) time.Time
 	// Samples covers the keys that this controller has loaded, followed or written.
 	Samples KeySamples
 

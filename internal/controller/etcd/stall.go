@@ -11,6 +11,9 @@ import (
 // While etcd itself stalls, as in its own election, no leader can renew. A claim that was waiting
 // would then depose a healthy leader, which in a large fleet needs a minute to read the records again.
 
+// maxRenewalDelay is how long a leader that still sends to this controller may go without a renewal.
+const maxRenewalDelay = 3 * takeoverDelay
+
 // stallState has revisions of the leader key.
 type stallState struct {
 	// stalledRevision has been current during a stall, and excusedRevision has had its one delay.
@@ -21,8 +24,21 @@ func (e *Election) hasOtherLeader(state *cache) bool {
 	return state.leadership.Name != "" && !e.isOwn(state.leadership)
 }
 
+// getContactDelay is positive while the leader is slow rather than dead. A renewal waits for the CPU and
+// the disk of several controllers, and a keepalive only for the leader's CPU. The last keepalive of a
+// leader that dies follows its last renewal within RenewalInterval, so that failover takes no longer.
+func (e *Election) getContactDelay(state *cache) time.Duration {
+	if e.GetContactTime == nil || !e.hasOtherLeader(state) {
+		return 0
+	}
+	return min(takeoverDelay-RenewalInterval-time.Since(e.GetContactTime(state.leadership.Term)), maxRenewalDelay-time.Since(state.updateTime))
+}
+
 // getStallDelay returns zero if a claim may follow. A silent leader gets another takeoverDelay from the end of a stall.
 func (e *Election) getStallDelay(ctx context.Context, state *cache) time.Duration {
+	if delay := e.getContactDelay(state); delay > 0 {
+		return delay
+	}
 	if !e.hasOtherLeader(state) || state.excusedRevision == state.leaderRevision {
 		return 0
 	}

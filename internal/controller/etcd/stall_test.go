@@ -47,6 +47,22 @@ func TestLeaderGetsTimeToRenewAfterAStallOfEtcd(t *testing.T) {
 	require.Greater(t, time.Since(stallEndTime), 3*etcd.RenewalInterval)
 }
 
+func TestLeaderThatStillSendsGetsABoundedTimeToRenew(t *testing.T) {
+	t.Parallel()
+	client := dialExternalEtcd(t)
+	first, _, err := newElection(client, "first").WaitForTerm(t.Context())
+	require.NoError(t, err)
+	follower := newElection(client, "second")
+	follower.GetContactTime = func(termNumber uint64) time.Time {
+		require.Equal(t, first.Number, termNumber)
+		return time.Now()
+	}
+	start := time.Now()
+	_, _, err = follower.WaitForTerm(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, time.Since(start), 14*etcd.RenewalInterval)
+}
+
 func TestLoadSurvivesElectionsOfEtcd(t *testing.T) {
 	client := dialExternalEtcd(t)
 	first, _, err := newElection(client, "first").WaitForTerm(t.Context())

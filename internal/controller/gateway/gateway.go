@@ -155,6 +155,14 @@ func New(config Config) *Gateway {
 
 func (g *Gateway) isIsolated() bool { return time.Since(*g.contactTime.Load()) > isolationTimeout }
 
+// GetContactTime is etcd.Election.GetContactTime.
+func (g *Gateway) GetContactTime(termNumber uint64) time.Time {
+	if link := g.link.Load(); link == nil || link.leadership.Term != termNumber {
+		return time.Time{}
+	}
+	return *g.contactTime.Load()
+}
+
 // Run keeps a link to the leader until ctx ends. It fails if the leader refuses this controller.
 func (g *Gateway) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
