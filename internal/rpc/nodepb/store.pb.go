@@ -435,8 +435,9 @@ type StoreHeartbeat struct {
 	PackedSnapshots []uint64 `protobuf:"fixed64,62,rep,packed,name=packed_snapshots,json=packedSnapshots,proto3" json:"packed_snapshots,omitempty"`
 	// Every task that runs, and those that have ended since the previous message.
 	Tasks []*TaskReport `protobuf:"bytes,61,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	// The longest time for which an open connection from a host has received nothing. An idle one receives a ping every 5 s.
-	HostSilenceNs uint64 `protobuf:"varint,70,opt,name=host_silence_ns,json=hostSilenceNs,proto3" json:"host_silence_ns,omitempty"`
+	// The reports may lack a fault of this last period: a host has been silent, as an idle one is for 5 s, or a voter
+	// has yet to learn whether it has missed a write. Only a node that lacks this field sends zero.
+	EvidenceAgeNs uint64 `protobuf:"varint,70,opt,name=evidence_age_ns,json=evidenceAgeNs,proto3" json:"evidence_age_ns,omitempty"`
 	// One for each StoreCommand.probed_host since the previous message.
 	HostContacts  []*HostContact `protobuf:"bytes,91,rep,name=host_contacts,json=hostContacts,proto3" json:"host_contacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -571,9 +572,9 @@ func (x *StoreHeartbeat) GetTasks() []*TaskReport {
 	return nil
 }
 
-func (x *StoreHeartbeat) GetHostSilenceNs() uint64 {
+func (x *StoreHeartbeat) GetEvidenceAgeNs() uint64 {
 	if x != nil {
-		return x.HostSilenceNs
+		return x.EvidenceAgeNs
 	}
 	return 0
 }
@@ -3121,7 +3122,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\tsnapshots\x18< \x03(\v2\x1c.drainless.v1.SnapshotReportR\tsnapshots\x12)\n" +
 	"\x10packed_snapshots\x18> \x03(\x06R\x0fpackedSnapshots\x12.\n" +
 	"\x05tasks\x18= \x03(\v2\x18.drainless.v1.TaskReportR\x05tasks\x12&\n" +
-	"\x0fhost_silence_ns\x18F \x01(\x04R\rhostSilenceNs\x12>\n" +
+	"\x0fevidence_age_ns\x18F \x01(\x04R\revidenceAgeNs\x12>\n" +
 	"\rhost_contacts\x18[ \x03(\v2\x19.drainless.v1.HostContactR\fhostContactsB\r\n" +
 	"\v_live_bytes\"T\n" +
 	"\vHostContact\x12\x12\n" +

@@ -104,6 +104,7 @@ type Node struct {
 	// changedSegments waits for the repairer, and changedReports for TakeChangedReports.
 	changedSegments, changedReports lockedList[*segment]
 	hostOutages                     hostOutageList
+	uncompared                      uncomparedList
 	// deletionReports wait for the next heartbeat.
 	deletionReports lockedList[*nodepb.SegmentReport]
 

@@ -32,9 +32,10 @@ type segment struct {
 	// answeredPeers has the peers that have shown, before the boot is confirmed, that they have no newer configuration.
 	answeredPeers []string
 	// isOwnerAwaited is set by a copy that is refused until the owner has checked this boot.
-	isOwnerAwaited bool
-	verification   verification
-	lag            lagTracker
+	isOwnerAwaited  bool
+	verification    verification
+	lag             lagTracker
+	uncomparedFence uncomparedFence
 	// repairRound rises when the transfers so far stop counting.
 	repairRound uint64
 	// isCopyBlocked is true while a copy lacks sources or space.
@@ -138,6 +139,9 @@ func (s *segment) mergeState(other *wire.SegmentState) error {
 	state.Grants = mergeGrants(state.Grants, other.Grants, state.Fence)
 	if other.LowestGrant != 0 && (state.LowestGrant == 0 || other.LowestGrant < state.LowestGrant) {
 		state.LowestGrant = other.LowestGrant
+	}
+	if state.Fence != s.state.Fence {
+		s.recordFenceRise()
 	}
 	if isSealNewer || state.Fence != s.state.Fence || state.LowestGrant != s.state.LowestGrant || !slices.Equal(state.Grants, s.state.Grants) {
 		if err := s.saveMetadata(next); err != nil {

@@ -293,6 +293,7 @@ func (t *transfer) handleReply(sent step, reply *wire.Message) error {
 	if t.spaceError != nil {
 		return t.failForSpace()
 	}
+	s.uncomparedFence.finishTransfer(t.startTime)
 	if s.lag.finishTransfer(t.missCount, t.watermark); len(s.listUnreadableChunks()) > 0 {
 		s.lag.markBehind()
 		t.pair.peer.schedulePair(t.pair, s.node.config.Now()+CompareDelay)

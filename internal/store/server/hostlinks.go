@@ -33,7 +33,7 @@ func (h *hostLinks) getContact(hostName string) *nodepb.HostContact {
 	return contact
 }
 
-// getLongestSilence returns StoreHeartbeat.HostSilenceNs. A host is as silent as the most active of its connections.
+// getLongestSilence returns the hosts' part of StoreHeartbeat.EvidenceAgeNs. A host is as silent as the most active of its connections.
 func (h *hostLinks) getLongestSilence() (longest time.Duration) {
 	silences := map[any]time.Duration{}
 	for conn, hostName := range h.names.Range {

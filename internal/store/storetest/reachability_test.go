@@ -204,6 +204,31 @@ func TestHandoffWithoutAFaultMakesNoReplicaBehind(t *testing.T) {
 	require.False(t, f.RunUntil(replica.CompareDelay, func() bool { return f.getReport(0).IsBehind || f.getReport(1).IsBehind || f.getReport(2).IsBehind }))
 }
 
+func TestEvidenceIsAsOldAsAMissedWriteThatNoReportShows(t *testing.T) {
+	for name, endEpoch := range map[string]func(*fixture, *owner){
+		"handoff":    func(f *fixture, o *owner) { f.handOff(o, "b") },
+		"same epoch": func(f *fixture, o *owner) { f.write(o, 1, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			o := f.coldStart("a")
+			f.write(o, 0, 1)
+			f.RunFor(3 * replica.CompareDelay)
+			f.writeWithout(o, 2, 0, 2)
+			endEpoch(f, o)
+			f.RunFor(1200 * time.Millisecond)
+			faultTime := f.Now()
+			require.False(t, f.getReport(2).IsBehind)
+			for f.RunFor(100 * time.Millisecond); f.getStored(2, 0) != 2 && !f.getReport(2).IsBehind; f.RunFor(100 * time.Millisecond) {
+				require.Less(t, f.Now()-f.Nodes[2].Replica.GetEvidenceAge(), faultTime)
+			}
+			f.RunFor(2 * replica.CompareDelay)
+			require.Equal(t, value(2), f.getStored(2, 0))
+			require.Less(t, f.Nodes[2].Replica.GetEvidenceAge(), time.Millisecond)
+		})
+	}
+}
+
 func TestMembersReportWhetherARunningOwnerHasReachedTheLearner(t *testing.T) {
 	f := newMoveFixture(t)
 	o := f.coldStart("a")

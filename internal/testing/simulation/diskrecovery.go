@@ -59,7 +59,7 @@ func (w *world) recoverDisk() {
 		return w.confirmRecovery(survivor)
 	})
 	w.oracle.endBoot(previousBoot)
-	w.oracle.sectors = survivingSectors
+	w.oracle.sectors, w.members.completionSamples = survivingSectors, nil
 	for index := range survivingBlocks {
 		w.members.blocks[index].completed = survivingBlocks[index].completed
 	}

@@ -21,6 +21,8 @@ type membershipOracle struct {
 	world    *world
 	segments []*segmentHistory
 	blocks   [hotBlockCount]blockHistory
+	// completionSamples belongs to sampleHealth.
+	completionSamples []completionSample
 }
 
 // segmentHistory is what the nodes have been sent about one segment, and have answered.

@@ -68,6 +68,7 @@ func (w *world) waitUntil(condition string, check func() bool) {
 		}
 		w.RunUntil(interval, w.hasFailed)
 		w.members.checkQuorums()
+		w.sampleHealth()
 		w.abandonLostStore()
 	}
 }

@@ -127,6 +127,9 @@ func (w *world) runRandomFaults() {
 	} else if !w.hasFailed() {
 		w.rebalanceStores()
 	}
+	if !w.hasFailed() {
+		w.testPermits()
+	}
 }
 
 func runScenario(seed uint64, traceOutput io.Writer, createProfile func(*storetest.Scheduler) profile, scenario func(*world)) (result Result) {

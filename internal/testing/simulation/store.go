@@ -166,7 +166,7 @@ func (d *storeDaemon) sendHeartbeat() {
 	for _, report := range heartbeat.Segments {
 		d.checkPromise(report)
 	}
-	d.heartbeatTime = d.Now()
+	d.heartbeatTime, heartbeat.EvidenceAgeNs = d.Now(), uint64(node.Replica.GetEvidenceAge())
 	d.addSizes(heartbeat)
 	d.session.sendToLeader(func(leader *core.Core) { leader.HandleStoreHeartbeat(d.name, heartbeat) })
 }

@@ -11,6 +11,7 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 )
 
@@ -25,6 +26,8 @@ type waveRunner struct {
 	// isActive lasts until every host is in service again.
 	isActive bool
 	endTime  time.Duration
+	// startVersions had completed at the start of the wave.
+	startVersions completedVersions
 	// claimID is repeated until it has an answer.
 	claimID uint64
 	hooks   []*hook
@@ -70,6 +73,9 @@ func (r *waveRunner) startWave() {
 	if r.callAPI("start a wave", func(leader *core.Core) error { return getError(leader.StartWave(request)) }) {
 		r.incrementCount("wave.started")
 		r.isActive, r.endTime = true, r.Now()+r.DrawDuration(0, maxWaveDuration)
+		if r.startVersions = r.members.listCompletedVersions(); r.profile.sharesMachines {
+			r.endTime += replica.CompareDelay // A permit waits for the comparisons that follow the drain.
+		}
 	}
 }
 
@@ -78,7 +84,9 @@ func (r *waveRunner) advanceWave() {
 	if !r.isActive || !r.controller.takesCalls() {
 		return
 	}
-	r.acknowledgeHooks()
+	if r.acknowledgeHooks(); r.profile.sharesMachines {
+		r.requestHeartbeats()
+	}
 	waves, _ := r.controller.core.ListWaves(&apiv1.ListWavesRequest{}) // It has no error.
 	index := slices.IndexFunc(waves.Waves, func(wave *apiv1.Wave) bool {
 		return wave.State != apiv1.WaveState_WAVE_STATE_FINISHED && wave.State != apiv1.WaveState_WAVE_STATE_ABORTED
@@ -128,6 +136,12 @@ func (r *waveRunner) runHook(k *hook) {
 	r.incrementCount("wave.hook")
 	r.hooks = append(r.hooks, k)
 	r.checkReleasedVoters()
+	for _, node := range r.listStoresOnMachine(h) {
+		if !k.wasConfirmedDown {
+			r.incrementCount("wave.store-permit")
+			r.checkPermit(node, r.startVersions)
+		}
+	}
 	r.Schedule(r.drawFaultDuration(), func() {
 		if !r.faults.hasWrongConfirmation && slices.ContainsFunc(r.oracle.runningGuests, func(g *guest) bool { return g.host == h }) {
 			r.reportViolation(SafeReboot, "the guest runs on %s, which was reported safe", h.name)

@@ -12,12 +12,17 @@ A host notices a cut idle link only after 12 s.
 
 ## Fix
 
-Each heartbeat has the longest silence among the node's hosts. The command waits until the other members have heard from all hosts since it began, or for 14 s, after which the host has reported the cut. It checks again meanwhile.
+Each heartbeat has the age of the node's evidence, which includes the longest silence among its hosts. The command waits until the other members have heard from all hosts since it began, or until the host has had the time to report the cut. It checks again meanwhile.
+
+The first fix left waves and drains out. They now wait in the same way, from the moment at which only the permit is missing, and start again if anything else blocks the machine meanwhile. The wait does not count against `--stall-timeout`.
+The start of the drain would have cost nothing, but a drain of 12 s or more would have kept the whole window.
+
+A cut that follows a host's last echo is still missed. No check can exclude a later fault.
 
 ## Cost
 
-The command takes up to 6 s if the node has a disk of a running VM. A wave's permits do not wait, so they keep the window of 12 s.
+Up to 6 s for each permit of a machine with a store node, and for `store maintenance`. Machines without one do not wait.
 
 ## Test
 
-`TestMaintenanceWaitsUntilThePeersHaveHeardFromTheirHosts` in `internal/controller/core/segments`.
+`TestMaintenanceWaitsUntilThePeersHaveHeardFromTheirHosts` and `TestPermitWaitsUntilThePeersHaveEvidenceFromAfterTheDrain` in `internal/controller/core/segments`.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"drainless/internal/controller/core/ownership"
 	"drainless/internal/controller/core/segments"
@@ -168,6 +169,13 @@ func (r *Registry) findStoreOutage(names []string, isDown downPredicate) string 
 		}
 	}
 	return ""
+}
+
+// AwaitsStoreEvidence reports whether FindBlocker may still lack a fault from before startTime that makes a store node of the machine required.
+func (h *Host) AwaitsStoreEvidence(startTime time.Time) bool {
+	return slices.ContainsFunc(h.listNodes(), func(n *node) bool {
+		return n.Role == pki.RoleStore && h.registry.config.Storage.AwaitsEvidence(n.getStore(), startTime)
+	})
 }
 
 // countControllers describes the quorum for a machine with the named controllers, and lists the unavailable ones elsewhere.

@@ -3,6 +3,7 @@ package segments_test
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -78,13 +79,13 @@ func TestMaintenanceWaitsUntilThePeersHaveHeardFromTheirHosts(t *testing.T) {
 	for _, isCut := range []bool{false, true} {
 		c := coretest.NewCluster(t, 1, 1, 3)
 		c.CreateVM("vm", "host-0")
-		c.Stores[0].Health.HostSilenceNs = uint64(time.Minute)
+		c.Stores[0].Health.EvidenceAgeNs = uint64(time.Minute)
 		c.Sleep(2 * time.Second)
 		c.World.Schedule(7*time.Second, func() {
 			if isCut {
 				c.Stores[2].SendHeartbeat(&nodepb.SegmentReport{DiskId: c.GetDisk("vm-0").Id, ConfigurationVersion: 1, IsVoting: true, MembersWithoutHost: 1})
 			} else {
-				c.Stores[0].Health.HostSilenceNs = uint64(time.Second)
+				c.Stores[0].Health.EvidenceAgeNs = uint64(time.Second)
 			}
 		})
 		request := coretest.NewMaintenanceRequest("store-1")
@@ -92,6 +93,35 @@ func TestMaintenanceWaitsUntilThePeersHaveHeardFromTheirHosts(t *testing.T) {
 			coretest.RequireRefusal(c, (*core.Core).SetStoreMaintenance, request, codes.FailedPrecondition, "store-0 is unreachable from the disk's host")
 		} else {
 			require.NotZero(t, coretest.MustCall(c, (*core.Core).SetStoreMaintenance, request).MaintenanceEndUnixNs)
+		}
+	}
+}
+
+func TestPermitWaitsUntilThePeersHaveEvidenceFromAfterTheDrain(t *testing.T) {
+	for name, requestPermit := range map[string]func(*coretest.Cluster){
+		"drain": func(c *coretest.Cluster) { c.DrainHosts(1, "host-1") },
+		"wave": func(c *coretest.Cluster) {
+			policy := coretest.NewHookPolicy(1)
+			policy.StallTimeoutNs = int64(5 * time.Second)
+			c.StartWave(policy, "host-1")
+		},
+	} {
+		for _, isCut := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, is cut: %t", name, isCut), func(t *testing.T) {
+				c := coretest.NewSharedCluster(t, 1, 4, 3)
+				c.CreateVM("vm", "host-3")
+				c.Stores[0].Health.EvidenceAgeNs = uint64(time.Minute)
+				c.Sleep(2 * time.Second)
+				requestPermit(c)
+				c.Sleep(10 * time.Second)
+				require.Empty(t, c.ListSafeHosts())
+				if isCut {
+					c.Stores[2].SendHeartbeat(&nodepb.SegmentReport{DiskId: c.GetDisk("vm-0").Id, ConfigurationVersion: 1, IsVoting: true, MembersWithoutHost: 1})
+				}
+				c.Stores[0].Health.EvidenceAgeNs = uint64(time.Second)
+				c.Sleep(3 * time.Second)
+				require.Equal(t, !isCut, c.GetHost("host-1").IsSafeToReboot)
+			})
 		}
 	}
 }

@@ -12,13 +12,13 @@ import (
 const (
 	// maxMaintenanceDuration bounds how long a forgotten maintenance can delay a repair.
 	maxMaintenanceDuration = 7 * 24 * time.Hour
-	// hostEchoTimeout is the time within which a host with an idle guest reports a broken link: 5 s until its ping, 6.4 s for the answer, and the reports' delays.
-	hostEchoTimeout      = 14 * time.Second
-	hostEchoPollInterval = 250 * time.Millisecond
+	// evidenceTimeout is the time within which any fault is reported. A host with an idle guest needs 12 s to notice a
+	// broken link, and a slow replica postpones its comparison for up to 20 s.
+	evidenceTimeout      = 22 * time.Second
+	evidencePollInterval = 250 * time.Millisecond
 )
 
-// SetStoreMaintenance implements the operator API. Unless it is forced, it waits until the peers of the store have
-// heard from their hosts since the request: a cut link would otherwise be unreported for up to hostEchoTimeout.
+// SetStoreMaintenance implements the operator API. Unless it is forced, it first waits while AwaitsEvidence.
 func (service Service) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceRequest) (query apicall.Query[*apiv1.Store], err error) {
 	m, duration := service.manager, time.Duration(request.DurationNs)
 	if duration < 0 || duration > maxMaintenanceDuration {
@@ -31,7 +31,7 @@ func (service Service) SetStoreMaintenance(request *apiv1.SetStoreMaintenanceReq
 	}
 	mustWait := func() bool {
 		s, exists := m.stores.Get(request.Name)
-		return exists && isChecked && m.getTimeSince(startTime) < hostEchoTimeout && m.awaitsHostEcho(s, startTime) && findCause(s) == ""
+		return exists && isChecked && m.AwaitsEvidence(s, startTime) && findCause(s) == ""
 	}
 	applyRequest := func() (apicall.Query[*apiv1.Store], error) {
 		return service.changeStore(request.RequestId, request.Name, func(s *Store) error {
@@ -58,13 +58,13 @@ func (m *Manager) deferStoreQuery(name string, mustWait func() bool, apply func(
 	var checkWait func()
 	checkWait = func() {
 		if mustWait() {
-			m.scheduleAfter(hostEchoPollInterval, checkWait)
+			m.scheduleAfter(evidencePollInterval, checkWait)
 			return
 		}
 		applied, applyErr = apply()
 		m.config.NotifyTopic(topic)
 	}
-	m.scheduleAfter(hostEchoPollInterval, checkWait)
+	m.scheduleAfter(evidencePollInterval, checkWait)
 	return apicall.Query[*apiv1.Store]{Topics: []apicall.Topic{topic}, Poll: func() (*apiv1.Store, bool, error) {
 		if applyErr != nil || applied.Poll == nil {
 			return nil, applyErr != nil, applyErr
@@ -73,18 +73,12 @@ func (m *Manager) deferStoreQuery(name string, mustWait func() bool, apply func(
 	}}
 }
 
-// awaitsHostEcho reports whether a store that shares a running VM's segment with s may have heard nothing from some host since startTime.
-func (m *Manager) awaitsHostEcho(s *Store, startTime time.Time) bool {
+// AwaitsEvidence reports whether a store that shares a segment with s may not have reported a cut or a missed write from before startTime.
+func (m *Manager) AwaitsEvidence(s *Store, startTime time.Time) bool {
 	isUnconfirmed := func(r replica) bool {
-		silence := time.Duration(r.store.heartbeat.GetHostSilenceNs())
-		return r.store != s && r.store.IsConnected() && silence > 0 && r.store.heartbeatTime.Add(-silence).Before(startTime)
+		age := time.Duration(r.store.heartbeat.GetEvidenceAgeNs())
+		return r.store != s && r.store.IsConnected() && age > 0 && r.store.heartbeatTime.Add(-age).Before(startTime)
 	}
-	for r, id := range s.iterateReplicas() {
-		if slices.ContainsFunc(r.group.getMembers(), isUnconfirmed) {
-			if hostName, _ := m.config.GetDiskUser(id.disk.Id); hostName != "" {
-				return true
-			}
-		}
-	}
-	return false
+	return m.getTimeSince(startTime) < evidenceTimeout &&
+		slices.ContainsFunc(s.replicas, func(own *replica) bool { return slices.ContainsFunc(own.group.getMembers(), isUnconfirmed) })
 }

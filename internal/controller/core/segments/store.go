@@ -232,7 +232,7 @@ func (m *Manager) HandleHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat)
 		CapacityBytes: heartbeat.CapacityBytes, UsedBytes: heartbeat.UsedBytes, LiveBytes: heartbeat.LiveBytes,
 		StaleWriteCount: heartbeat.StaleWriteCount, RepairedBlockCount: heartbeat.RepairedBlockCount,
 		IsFull: heartbeat.IsFull, StalledNs: heartbeat.StalledNs, DiskError: heartbeat.DiskError, SlowPeers: heartbeat.SlowPeers,
-		HostSilenceNs: heartbeat.HostSilenceNs,
+		EvidenceAgeNs: heartbeat.EvidenceAgeNs,
 	})
 	s.wasOverfull = s.wasOverfull || s.exceedsShare(0, evictionShare)
 	m.updateStoreOrder(s, 0)

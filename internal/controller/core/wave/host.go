@@ -33,6 +33,8 @@ type Host struct {
 	limitedVMs        []*VM
 	// machineCheckTime is when its machine is checked again.
 	machineCheckTime time.Time
+	// evidenceStartTime is zero unless only the store nodes' evidence of that time keeps it from its permit.
+	evidenceStartTime time.Time
 }
 
 // NewHost returns a host without VMs.

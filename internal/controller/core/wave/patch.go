@@ -290,7 +290,7 @@ func (s *Scheduler) checkDrainProgress(member *Member) {
 	case len(h.vms) > 0 && !slices.ContainsFunc(h.vms, func(v *VM) bool { return v.GetAttempt() != nil || !s.hasExhaustedAttempts(v) }):
 		v := h.vms[0]
 		s.failWaveHost(member, fmt.Sprintf("VM %s has failed %d attempts: %s", v.Spec.Name, v.FailedAttemptCount, v.Reason))
-	case s.clock.Now().Sub(member.timeoutStart) >= stallTimeout:
+	case s.clock.Now().Sub(member.timeoutStart) >= stallTimeout && h.evidenceStartTime.IsZero():
 		s.failWaveHost(member, fmt.Sprintf("no progress for %s: %s", stallTimeout, s.explainWaveHost(member)))
 	}
 }

@@ -1,6 +1,7 @@
 package wave
 
 import (
+	"cmp"
 	"time"
 
 	"drainless/internal/controller/core/apicall"
@@ -21,16 +22,21 @@ func (s *Scheduler) reconcileHost(h *Host) {
 
 // issuePermit issues the permit of a host of a drain or a wave once nothing depends on its machine.
 func (s *Scheduler) issuePermit(h *Host) {
+	evidenceStartTime := cmp.Or(h.evidenceStartTime, s.clock.Now())
+	h.evidenceStartTime = time.Time{}
 	if !h.IsCordoned || len(h.vms) > 0 || !h.IsConnected() && !h.IsConfirmedDown || h.IsRemoved {
 		return
 	}
 	switch blocker, w := h.FindBlocker(), s.getWave(h.WaveId); {
 	case !blocker.AllowsPermit():
 		// Store nodes and other hosts queue no host when they change.
-		if s.clock.IsDeadlineReached(h.machineCheckTime) && (w != nil || blocker.ConcernsGuests() || blocker == machine.HasOtherHost || h.GetPermit().IsOpen()) {
-			h.machineCheckTime = s.clock.Now().Add(machineCheckInterval)
-			s.clock.Schedule(h.machineCheckTime, func() { s.hostQueue.Push(h) })
+		if w != nil || blocker.ConcernsGuests() || blocker == machine.HasOtherHost || h.GetPermit().IsOpen() {
+			s.scheduleMachineCheck(h)
 		}
+		return
+	case blocker == machine.NotIssuedYet && h.AwaitsStoreEvidence(evidenceStartTime):
+		h.evidenceStartTime = evidenceStartTime
+		s.scheduleMachineCheck(h)
 		return
 	case h.member != nil:
 		s.markMemberSafe(h.member)
@@ -44,6 +50,13 @@ func (s *Scheduler) issuePermit(h *Host) {
 		}
 	}
 	s.environment.Notify(apicall.Topic{Host: h.Name})
+}
+
+func (s *Scheduler) scheduleMachineCheck(h *Host) {
+	if s.clock.IsDeadlineReached(h.machineCheckTime) {
+		h.machineCheckTime = s.clock.Now().Add(machineCheckInterval)
+		s.clock.Schedule(h.machineCheckTime, func() { s.hostQueue.Push(h) })
+	}
 }
 
 // markMemberSafe is called whenever a host of the wave may get a permit.
