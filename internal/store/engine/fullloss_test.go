@@ -1,14 +1,11 @@
 package engine
 
 import (
-	"errors"
 	"iter"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"drainless/internal/testing/knownissue"
 )
 
 // iterateFullLogs yields copies of a full log with a large index, whose maintenance lags and so uses the reserve.
@@ -63,22 +60,13 @@ func TestFullLogStartsWithoutSuperblock(t *testing.T) {
 }
 
 func TestFullLogCompletesCheckpointAfterLostCommit(t *testing.T) {
-	var violation error
 	for _, seed := range []uint64{17, 21, 11, 45, 66} {
 		random := rand.New(rand.NewPCG(seed, 1))
 		for system := range iterateFullLogs(t, seed) {
 			system.CorruptMetadata(random, 2+random.IntN(20))
 			e, err := Open(system, Options{Random: random.Uint64})
-			if err == nil && !e.superblock.hasLostCommits {
-				continue
-			}
-			violation = errors.Join(errors.New("the checkpoint after a lost commit does not fit"), err)
-			system.SetCapacity(0)
-			system.Crash(nil)
-			openEngine(t, system, 0)
-			system.Crash(nil)
-			reopenWithoutLoss(t, system)
+			require.NoError(t, err, "seed %d", seed)
+			require.False(t, e.superblock.hasLostCommits, "seed %d", seed)
 		}
 	}
-	knownissue.ExpectFailure(t, "full-log-cannot-checkpoint-after-loss", violation)
 }

@@ -52,6 +52,9 @@ type maintenance struct {
 	// parity page. A checkpoint is due until replay starts after it.
 	unprotectedCommit uint64
 
+	// hasLossReserve is set once this boot has had the free files for getLossReserve.
+	hasLossReserve bool
+
 	checkpoint checkpointProgress
 	compaction compactionProgress
 	merge      mergeProgress
@@ -94,9 +97,29 @@ func (e *Engine) getCheckpointFileCount() int {
 	return e.index.getCheckpointBytes() / int(e.files.getFileBytes()-pageBytes)
 }
 
-func (e *Engine) getMetadataReserve() int { return e.getCheckpointFileCount() + 2 }
-func (e *Engine) getDiscardReserve() int  { return 2*e.getCheckpointFileCount() + 3 }
-func (e *Engine) getDataReserve() int     { return 2*e.getCheckpointFileCount() + fixedReserveFileCount }
+// getLossFileCount returns the files for the checkpoint after a lost commit, which may invalidate
+// one that was almost complete. Up to a quarter of a file fits in the other reserves.
+func (e *Engine) getLossFileCount() int {
+	fileBytes := int(e.files.getFileBytes() - pageBytes)
+	return (e.index.getCheckpointBytes() + fileBytes*3/4) / fileBytes
+}
+
+// getLossReserve is zero until the log has had those files. One that an earlier release
+// has filled lacks them, and could free none without its fences and discards.
+func (e *Engine) getLossReserve() int {
+	if !e.hasLossReserve {
+		return 0
+	}
+	return e.getLossFileCount()
+}
+
+func (e *Engine) getMetadataReserve() int { return e.getCheckpointFileCount() + 2 + e.getLossReserve() }
+func (e *Engine) getDiscardReserve() int {
+	return 2*e.getCheckpointFileCount() + 3 + e.getLossReserve()
+}
+func (e *Engine) getDataReserve() int {
+	return 2*e.getCheckpointFileCount() + fixedReserveFileCount + e.getLossReserve()
+}
 
 // getLiveFileCount returns the number of files that the live data and the
 // index would fill, multiplied by percent/100.
@@ -108,7 +131,7 @@ func (e *Engine) getLiveFileCount(percent int) int {
 // getFreeFileTarget returns the reserve plus the spare files, which are created
 // ahead of the writes.
 func (e *Engine) getFreeFileTarget() int {
-	return e.getDataReserve() + min(1+e.getLiveFileCount(6), maxSpareFileCount)
+	return e.getDataReserve() - e.getLossReserve() + e.getLossFileCount() + min(1+e.getLiveFileCount(6), maxSpareFileCount)
 }
 
 // isShortOfSpace reports whether free files can only come from compaction.
@@ -226,6 +249,7 @@ func (e *Engine) Maintain() (bool, error) {
 
 // adjustFreeFiles creates or removes one file.
 func (e *Engine) adjustFreeFiles() (bool, error) {
+	e.hasLossReserve = e.hasLossReserve || len(e.files.free) >= e.getDataReserve()+e.getLossFileCount()
 	freeCount, target := len(e.files.free), e.getFreeFileTarget()
 	isLoadLight := e.meanCommitBytes < zeroFillCommitBytes
 	// Spare files that were created under a heavy load would slow the next

@@ -49,7 +49,7 @@ func (e *Engine) recoverLog(names []string, validCopy int) error {
 		e.advanceReplayStart()
 	}
 	e.rebuildFileTable(reader, end)
-	if err := reader.checkDevice(); err != nil {
+	if err := cmp.Or(reader.checkDevice(), e.checkSpaceForKeptFiles()); err != nil {
 		return err
 	}
 

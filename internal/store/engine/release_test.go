@@ -2,6 +2,7 @@ package engine
 
 import (
 	"archive/zip"
+	"cmp"
 	"io/fs"
 	"math/rand/v2"
 	"testing"
@@ -129,17 +130,46 @@ func TestFormat5WithAMissingPagedSlotIsRepairedAtTheFirstStart(t *testing.T) {
 		r.system.FailAfter(operationCount)
 		_, err := Open(r.system, r.options)
 		isOpened = err == nil
-		for range 2 {
-			r.restart()
-			require.Equal(t, Damage{}, r.GetDamage())
-		}
-		for index := range r.expected {
-			blocks := make([]Block, 1)
-			r.Read(testKey, r.expected[index].block, blocks, make([]byte, pageBytes))
-			r.expected[index].version, r.expected[index].isZero = blocks[0].Version, blocks[0].State == BlockZero
-		}
-		r.requireContents()
-		r.runSteps(20)
-		r.requireContents()
+		requireRepairedLog(r)
 	}
+}
+
+func requireRepairedLog(r *damageRun) {
+	for range 2 {
+		r.restart()
+		require.Equal(r.t, Damage{}, r.GetDamage())
+	}
+	for index := range r.expected {
+		blocks := make([]Block, 1)
+		r.Read(testKey, r.expected[index].block, blocks, make([]byte, pageBytes))
+		r.expected[index].version, r.expected[index].isZero = blocks[0].Version, blocks[0].State == BlockZero
+	}
+	r.requireContents()
+	r.runSteps(20)
+	r.requireContents()
+}
+
+func TestFormat5IsRepairedAlthoughIndexPagesFailAtTheFirstStart(t *testing.T) {
+	original := loadArchivedLog(t, "testdata/format-5-missing-paged-slot.zip")
+	intact := reopenWithoutLoss(t, original.Clone())
+	r := newDamageRun(t, 0)
+	r.system, r.sequence = original.Clone(), 1<<20
+	flipIndexBits := func() {
+		for c := range intact.getSegment(testKey).iterateChunks(0, maxChunkCount) {
+			for _, stored := range cmp.Or(c.getPageSet(), &pageSet{}).pages {
+				slot, page := intact.files.splitLocation(stored.location)
+				r.system.CorruptByte(formatFileName(slot), int64(page)*pageBytes)
+			}
+		}
+	}
+	flipIndexBits()
+	r.system.SetCapacity(r.system.GetUsedBytes())
+	_, err := Open(r.system, r.options)
+	require.ErrorContains(t, err, "run the previous release")
+	r.system.SetCapacity(0)
+	r.restart()
+	require.NotEmpty(t, r.ListUnreadableChunks())
+	flipIndexBits()
+	requireRepairedLog(r)
+	r.requireIdleBounds()
 }

@@ -198,6 +198,19 @@ func (e *Engine) checkDataLimit(s *segment, write *Write) error {
 	return limitError
 }
 
+// checkUnsettledRepairLimit refuses the overwrites that only a peer with more space has accepted. They free nothing until they settle.
+func (e *Engine) checkUnsettledRepairLimit(s *segment, write *Write) error {
+	if write.Purpose != PurposeRepair || s.isExempt(write.Version) || e.isWithinLimit(len(write.Data), discardLimitPercent) {
+		return nil
+	}
+	for node := range e.index.iterateVersions(s, write.FirstBlock) {
+		if node.version == write.Version {
+			return nil // It replaces a corrupt copy.
+		}
+	}
+	return errRepairLimit
+}
+
 // checkZeroLimit refuses only a zero range that frees nothing, because the checkpoints of the
 // index would take the space of overwrites. Small ranges have an allowance above the limit, so
 // that a guest's trim gets past its empty ranges on a node that is full for another reason.

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"fmt"
+
 	"drainless/internal/platform/testhook"
 )
 
@@ -13,6 +15,8 @@ type verification struct {
 	// slotRecords has the differences between the replayed index.pagedSlots and the verified one. The boot's first
 	// commit logs them: a merge logs only the bits that memory lacks, and a resumed checkpoint starts with the replayed ones.
 	slotRecords []byte
+	// keepsFreeFiles is set if unreadable index pages have left files in use that may be free.
+	keepsFreeFiles bool
 	// missingIndexPages are on the missing pages of short files.
 	missingIndexPages []missingVersion
 }
@@ -33,6 +37,19 @@ func (e *Engine) rebuildFileTable(reader *logReader, end logCursor) {
 		}
 	}
 	e.listDamagedSegments()
+}
+
+// checkSpaceForKeptFiles refuses a start that would have no free file for the repair of the unreadable index pages.
+func (e *Engine) checkSpaceForKeptFiles() error {
+	if !e.verification.keepsFreeFiles {
+		return nil
+	}
+	availableBytes, err := e.files.system.GetAvailableBytes()
+	if requiredBytes := uint64(e.getDataReserve()+2) * uint64(e.files.getFileBytes()); err == nil && availableBytes < requiredBytes {
+		return fmt.Errorf("%w: index pages of a log of format version %d are unreadable, so its upgrade needs %d free bytes, and has %d; "+
+			"grow the file system, or run the previous release until it has repaired them", ErrFull, uncheckedFormatVersion, requiredBytes, availableBytes)
+	}
+	return err
 }
 
 // indexVerifier checks every reference to a page, including those in index pages.
@@ -122,6 +139,15 @@ func (e *Engine) verifyIndex(reader *logReader, endCommit uint64) {
 // keeps every replayed bit, since only those pages name the files that they refer to.
 func (v *indexVerifier) reconcilePagedSlots(replayed slotSet) {
 	verified := &v.index.pagedSlots
+	if v.verification.isRequired && len(v.failedChunks) > 0 {
+		// The replayed bits may lack any file of those pages, and no later start checks that. A scan frees the others.
+		v.verification.keepsFreeFiles = true
+		for _, file := range v.files.slots {
+			if file != nil {
+				verified.setSlot(file.slot, true)
+			}
+		}
+	}
 	for slot := range uint32(8 * max(len(replayed), len(*verified))) {
 		switch isPaged := verified.hasSlot(slot); {
 		case isPaged == replayed.hasSlot(slot):

@@ -88,6 +88,11 @@ func (e *Engine) storeWrite(key SegmentKey, write *Write, isSettled bool, equalV
 	if err := e.checkDataLimit(e.getSegment(key), write); err != nil {
 		return err
 	}
+	if !isSettled {
+		if err := e.checkUnsettledRepairLimit(e.getSegment(key), write); err != nil {
+			return err
+		}
+	}
 	allowanceBlockCount, err := e.checkRecoveryLimit(e.getSegment(key), write)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
 )
@@ -173,4 +174,20 @@ func TestRefusedWritesAreRepeatedAsSoonAsTheWatermarkAdmitsThem(t *testing.T) {
 	startTime := f.Now()
 	f.waitFor(writes...)
 	require.Less(t, f.Now()-startTime, 8*time.Second, "virtual time")
+}
+
+// The large node accepts a backlog of overwrites that cannot complete, and the full one compares with it.
+func TestCatchUpOfUnsettledOverwritesLeavesSpaceForOtherDisks(t *testing.T) {
+	f, o := newFilledFixture(t, 87)
+	other := f.startOnOtherDisk("other")
+	f.Nodes[1].FileSystem.SetCapacity(0)
+	f.Nodes[2].Crash()
+	f.startWithoutEndingReplay(o, vdisk.StartReplay)
+	f.submitOverwrites(o, 40)
+	f.RunFor(3 * replica.CompareDelay)
+	for range 40 {
+		f.waitFor(f.submit(other, newWrite(0, 1, 2)))
+	}
+	statistics := f.Nodes[0].Engine.GetStatistics()
+	require.LessOrEqual(t, 100*statistics.UsedBytes/statistics.CapacityBytes, uint64(96))
 }

@@ -4,11 +4,12 @@
 
 **Cause.** A lost commit invalidates the checkpoint that was running, which has used the reserve, or hides that files were freed.
 
-**Open.** Letting compaction move a victim that fits in its current destination changed none of nine failing logs. Their dead files are all among those that replay reads, and overwriting one would lose intact commits at a crash. The node recovers once its file system has space for a few more files, and its error says so.
+**Fix.** Each reserve has the files of one more checkpoint. A log that an earlier release has filled lacks them, and could then refuse the fences and discards that free its space. So they count only once the running process has had that many free files, towards which compaction works.
+None of 9,000 damaged logs then failed, against 13 of 3,600.
 
-Adding the size of one more checkpoint to each reserve took the failures from 13 of 3,600 damaged logs to none. It was not kept, on reasoning alone: a log that an
-earlier release has filled lacks those files, so after the upgrade it could refuse the fences and discards that free its space. A fix must raise the reserves of each log only once it has had that many free files.
+**What failed.** Letting compaction move a victim that fits in its current destination changed none of nine failing logs. Their dead files are all among those that replay reads, and overwriting one would lose intact commits at a crash.
+Rounding the checkpoint down to whole files, as the other reserves do, left 6 of 4,200 failing, all with a checkpoint of 0.6 to 0.7 files.
 
-**Test.** `TestFullLogCompletesCheckpointAfterLostCommit` in `internal/store/engine` is expected to fail, and requires that more space ends the state.
+**Cost.** The size of one checkpoint stays free. An upgraded node that is full has the old risk until compaction has freed those files. Its error then asks for space.
 
-`TestAnyDamageIsAdmittedAndYieldsNoWrongData` meets the same state in 2 of its first 3,000 seeds, 384 and 1803. In both, less than one log file is free and the loss has no checkpoint. With more space, both pass every check.
+**Test.** `TestFullLogCompletesCheckpointAfterLostCommit` in `internal/store/engine`.
