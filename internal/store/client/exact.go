@@ -59,9 +59,13 @@ type StateMember struct {
 
 // SelectPositions returns a state for ImportPositions with the positions that exported has of
 // members, by segment and slot. An unused member gets a position without a boot. An empty or invalid exported has no positions.
-func SelectPositions(disk vdisk.ID, exported []byte, members [][]StateMember) []byte {
+// configVersions has the version of each segment's members, which ExtractConfigVersions returns at the owner's end.
+func SelectPositions(disk vdisk.ID, exported []byte, members [][]StateMember, configVersions ...uint32) []byte {
 	selected := &snapshot{disk: disk, segments: make([]segmentSnapshot, len(members))}
 	source, _ := decodeSnapshot(exported, disk, len(members))
+	for index, version := range configVersions {
+		selected.segments[index].configVersion = uint64(version)
+	}
 	for index := range members {
 		for slot, member := range members[index] {
 			position := &selected.segments[index].positions[slot]
@@ -74,6 +78,20 @@ func SelectPositions(disk vdisk.ID, exported []byte, members [][]StateMember) []
 		}
 	}
 	return selected.encode()
+}
+
+// ExtractConfigVersions returns a result of ExportState without its configuration versions, which is shorter, and those versions. A member
+// that has joined after such a version and has no position has answered no owner. A version is zero if a host of an earlier release has dropped it.
+func ExtractConfigVersions(disk vdisk.ID, segmentCount int, exported []byte) (remainder []byte, configVersions []uint32, err error) {
+	decoded, err := decodeSnapshot(exported, disk, segmentCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	for index := range decoded.segments {
+		configVersions = append(configVersions, uint32(decoded.segments[index].configVersion))
+		decoded.segments[index].configVersion = 0
+	}
+	return decoded.encode(), configVersions, nil
 }
 
 // GetStateGrant returns the last grant that started a session with a result of ExportState, or zero if exported is invalid.

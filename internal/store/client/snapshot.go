@@ -47,12 +47,11 @@ func (s *snapshot) serializeFields(c *wire.Coder) {
 	}
 }
 
-// encode uses the lowest format that has all positions. Only a learner needs a
-// fourth, and none exists until every host and controller reads version 3.
+// encode uses the lowest format that has all positions and configuration versions.
 func (s *snapshot) encode() []byte {
 	s.format = minStateFormatVersion
 	for index := range s.segments {
-		if s.segments[index].positions[learnerSlot].Incarnation != 0 {
+		if s.segments[index].positions[learnerSlot].Incarnation != 0 || s.segments[index].configVersion != 0 {
 			s.format = StateFormatVersion
 		}
 	}

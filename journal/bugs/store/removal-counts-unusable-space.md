@@ -4,8 +4,9 @@
 
 **Cause.** [The check of the total space](removal-without-space-still-waits.md) counted the two peers, which already had every segment.
 
-**Fix.** Nodes whose failure domain excludes every replica of the removed node count only up to the data that the other targets could evict to them. The estimate still errs towards accepting: it counts disconnected nodes, and all the space of a node that may take one replica. An accepted removal can therefore still wait, and `store list` names the cause.
+**Fix.** A target counts with at most the replicas that its failure domain allows. Its other space counts only up to the data that the other targets could evict to it. Disconnected nodes and those with a failing disk do not count.
 
-**Test.** `TestRemovalIgnoresTheFreeSpaceOfPeers`.
+**What no check can do.** The answer is exact only for an instant, since guests write during the moves, and packing replicas into nodes is NP-hard. So the estimate errs towards accepting, and `store list` names the cause of a wait.
+A removal of a node with a degraded segment is accepted on purpose: the node may be failing, and each replica that fits elsewhere is one repaired.
 
-The remainder is `accepted-removal-waits-for-space`, and `TestRemovalIgnoresTheFreeSpaceOfADisconnectedNode` is expected to fail.
+**Tests.** `TestRemovalIgnoresTheFreeSpaceOfPeers` and `TestRemovalIgnoresTheFreeSpaceOfADisconnectedNode`.

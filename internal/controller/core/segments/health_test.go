@@ -13,7 +13,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -266,12 +265,10 @@ func TestRemovalIgnoresTheFreeSpaceOfADisconnectedNode(t *testing.T) {
 	c.Sleep(5 * time.Second)
 	c.SwitchStores(c.Stores[4:], nil)
 	c.Sleep(5 * time.Second)
-	var violation error
-	if _, err := coretest.Call(c, (*core.Core).RemoveStore, &apiv1.RemoveStoreRequest{Name: "store-0"}); err == nil {
-		c.Sleep(2 * time.Minute)
-		if count := c.GetStore("store-0").SegmentCount; count > 0 {
-			violation = fmt.Errorf("the removal was accepted, and %d replicas have not moved", count)
-		}
-	}
-	knownissue.ExpectFailure(t, "accepted-removal-waits-for-space", violation)
+	request := &apiv1.RemoveStoreRequest{Name: "store-0"}
+	coretest.RequireRefusal(c, (*core.Core).RemoveStore, request, codes.FailedPrecondition, "start an absent one")
+	c.SwitchStores(nil, c.Stores[4:])
+	c.Sleep(5 * time.Second)
+	coretest.MustCall(c, (*core.Core).RemoveStore, request)
+	c.WaitForRemoval("store-0")
 }

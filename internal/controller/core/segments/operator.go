@@ -49,7 +49,7 @@ func (m *Manager) findRemovalObstacle(s *Store) string {
 		}
 	}
 	if missingBytes := m.estimateRemovalShortfall(s, targets); missingBytes > 0 {
-		return fmt.Sprintf("its replicas exceed the free space that moves may use on the other store nodes by about %d bytes; add a store node first", missingBytes)
+		return fmt.Sprintf("its replicas exceed the free space that moves may use on the other connected store nodes by about %d bytes; add a store node, or start an absent one", missingBytes)
 	}
 	return ""
 }
@@ -65,10 +65,10 @@ func (m *Manager) estimateRemovalShortfall(s *Store, targets []*Store) int64 {
 		missingBytes += id.getLiveBytes()
 	}
 	missingBytes = min(missingBytes, s.getLiveBytes())
-	// A target that may hold no replica of s helps only by taking evictions from those that may.
+	// The space of a target beyond the replicas of s that it may hold helps only by taking the evictions of other targets.
 	var indirectFreeBytes, evictableBytes int64
 	for _, target := range targets {
-		if target.IsRemoved {
+		if target.IsRemoved || !target.isPresent() || target.heartbeat.GetDiskError() != "" {
 			continue
 		}
 		capacityBytes := target.heartbeat.GetCapacityBytes()
@@ -76,12 +76,18 @@ func (m *Manager) estimateRemovalShortfall(s *Store, targets []*Store) int64 {
 			return 0
 		}
 		freeBytes := max(0, int64(target.getRemovalShare()*float64(capacityBytes))-target.getLiveBytes())
-		if slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.allowsDomainOf(target) }) {
-			missingBytes -= freeBytes
-			evictableBytes += target.getLiveBytes()
-		} else {
-			indirectFreeBytes += freeBytes
+		var allowedBytes int64
+		for r, id := range s.iterateReplicas() {
+			if r.allowsDomainOf(target) {
+				allowedBytes += id.getLiveBytes()
+			}
 		}
+		directBytes := min(freeBytes, allowedBytes)
+		if missingBytes -= directBytes; missingBytes <= 0 {
+			return 0
+		}
+		evictableBytes += min(target.getLiveBytes(), allowedBytes-directBytes)
+		indirectFreeBytes += freeBytes - directBytes
 	}
 	return max(0, missingBytes-min(indirectFreeBytes, evictableBytes))
 }

@@ -2,6 +2,7 @@ package segments
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,6 +26,10 @@ type verificationState struct {
 // MergeStoreState adds the positions of a user's final state. grantNumber is zero, or the
 // highest grant such that no holder after that user and up to it has used the disk.
 func (m *Manager) MergeStoreState(d *Disk, state []byte, grantNumber uint32) error {
+	state, stateVersions, err := client.ExtractConfigVersions(vdisk.ID(d.Id), len(d.Segments), state)
+	if err != nil {
+		return err
+	}
 	var incarnations []uint64
 	for _, g := range d.groups {
 		for index := range g.getMembers() {
@@ -38,8 +43,8 @@ func (m *Manager) MergeStoreState(d *Disk, state []byte, grantNumber uint32) err
 	edited, exact := d.edit(), d.getExactState()
 	if grantNumber > d.ExactGrantNumber {
 		exact, edited.ExactGrantNumber, edited.ExactVersions = state, grantNumber, nil
-		for _, config := range d.Segments {
-			edited.ExactVersions = append(edited.ExactVersions, config.Version)
+		for index, config := range d.Segments {
+			edited.ExactVersions = append(edited.ExactVersions, cmp.Or(stateVersions[index], config.Version))
 		}
 	}
 	// The two states are most of a stopped disk's record, and usually equal.
@@ -79,7 +84,7 @@ func (d *Disk) LimitExactState(fenceGrantNumber uint32) {
 	}
 }
 
-// isUnusedMember reports whether the member of segment index of d has joined since the last user in ExactStoreState ended.
+// isUnusedMember reports whether the member of segment index of d, unless it has a position in ExactStoreState, has answered no user.
 func (r *replica) isUnusedMember(d *Disk, index int) bool {
 	return len(d.getExactState()) == 0 || index < len(d.ExactVersions) && r.getMember().JoinedVersion > d.ExactVersions[index]
 }
@@ -95,7 +100,11 @@ func (d *Disk) BuildExactState(grantNumber uint32) []byte {
 			}
 		}
 	}
-	return client.SelectPositions(vdisk.ID(d.Id), d.getExactState(), members)
+	var versions []uint32
+	for _, g := range d.groups {
+		versions = append(versions, g.Version)
+	}
+	return client.SelectPositions(vdisk.ID(d.Id), d.getExactState(), members, versions...)
 }
 
 func encodePosition(position wire.Position) *nodepb.WitnessedPosition {
