@@ -45,6 +45,8 @@ type Disk struct {
 	WaitingSegmentCount uint32 `protobuf:"varint,11,opt,name=waiting_segment_count,json=waitingSegmentCount,proto3" json:"waiting_segment_count,omitempty"`
 	// Why the first waiting segment waits, or else why the first degraded one is degraded.
 	Problem string `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`
+	// A survivor of its recovery has since found unreadable index pages. Unless they become readable, only another recovery ends the wait.
+	IsRecoveryBlocked bool `protobuf:"varint,59,opt,name=is_recovery_blocked,json=isRecoveryBlocked,proto3" json:"is_recovery_blocked,omitempty"`
 	// The limits on its guest's reads and writes. Zero is none.
 	MaxIops           uint64 `protobuf:"varint,40,opt,name=max_iops,json=maxIops,proto3" json:"max_iops,omitempty"`
 	MaxBytesPerSecond uint64 `protobuf:"varint,41,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
@@ -171,6 +173,13 @@ func (x *Disk) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *Disk) GetIsRecoveryBlocked() bool {
+	if x != nil {
+		return x.IsRecoveryBlocked
+	}
+	return false
 }
 
 func (x *Disk) GetMaxIops() uint64 {
@@ -803,6 +812,7 @@ type RecoverDiskRequest struct {
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The store nodes whose data may be used. Empty selects every node that has some.
+	// The entries "INDEX:NAME" apply only to the segment with that index, and replace the plain names for it.
 	Survivors []string `protobuf:"bytes,3,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	// Empty changes nothing. Otherwise it is the confirmation_code of the plan to carry out.
 	ConfirmationCode string `protobuf:"bytes,4,opt,name=confirmation_code,json=confirmationCode,proto3" json:"confirmation_code,omitempty"`
@@ -1494,7 +1504,7 @@ var File_api_v1_disk_proto protoreflect.FileDescriptor
 
 const file_api_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/disk.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\x82\x04\n" +
+	"\x11api/v1/disk.proto\x12\fdrainless.v1\x1a\x11api/v1/page.proto\"\xb2\x04\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1510,7 +1520,8 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\ris_incomplete\x18\n" +
 	" \x01(\bR\fisIncomplete\x122\n" +
 	"\x15waiting_segment_count\x18\v \x01(\rR\x13waitingSegmentCount\x12\x18\n" +
-	"\aproblem\x18\f \x01(\tR\aproblem\x12\x19\n" +
+	"\aproblem\x18\f \x01(\tR\aproblem\x12.\n" +
+	"\x13is_recovery_blocked\x18; \x01(\bR\x11isRecoveryBlocked\x12\x19\n" +
 	"\bmax_iops\x18( \x01(\x04R\amaxIops\x12/\n" +
 	"\x14max_bytes_per_second\x18) \x01(\x04R\x11maxBytesPerSecond\"\xac\x01\n" +
 	"\x11CreateDiskRequest\x12\x1d\n" +

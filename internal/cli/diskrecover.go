@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,7 +17,7 @@ func newDiskRecoverCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("recover NAME", "Rebuild the segments that have no quorum from their surviving replicas")
 	command.Long = command.Short + ".\n\nThis can lose writes. Without --confirm it changes nothing: it states which writes, prints the code for --confirm, and exits with 1."
 	request := &apiv1.RecoverDiskRequest{}
-	command.Flags().StringSliceVar(&request.Survivors, "from", nil, "store nodes whose data is used (default: every connected node that has some)")
+	command.Flags().StringSliceVar(&request.Survivors, "from", nil, "store nodes whose data is used, as NAME, or as SEGMENT:NAME for one segment (default: every connected node that has some)")
 	command.Flags().StringVar(&request.ConfirmationCode, "confirm", "", "carry out the plan that has this code")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		request.Name = arguments[0]
@@ -34,14 +33,13 @@ func newDiskRecoverCommand() *cobra.Command {
 		case len(plan.Segments) == 0:
 			return PrintResult(command, plan, "Every segment of disk %s has a quorum, so there is nothing to recover.", request.Name)
 		}
-		return refuseUnconfirmedRecovery(command, request.Name, plan)
+		return refuseUnconfirmedRecovery(command, request, plan)
 	})
 }
 
 // refuseUnconfirmedRecovery prints plan, and returns an error with the command that confirms it.
-func refuseUnconfirmedRecovery(command *cobra.Command, name string, plan *apiv1.RecoveryPlan) (err error) {
+func refuseUnconfirmedRecovery(command *cobra.Command, request *apiv1.RecoverDiskRequest, plan *apiv1.RecoveryPlan) (err error) {
 	var tables []table
-	var survivors []string
 	for _, segment := range plan.Segments {
 		var fields table
 		location := fmt.Sprintf("%d, %s from offset %d", segment.Index, formatBytes(segment.SizeBytes), segment.OffsetBytes)
@@ -52,7 +50,7 @@ func refuseUnconfirmedRecovery(command *cobra.Command, name string, plan *apiv1.
 		fields.addField("No quorum", segment.Problem)
 		fields.addField("Survivors", strings.Join(segment.Survivors, ", "))
 		fields.addField("May lose", segment.PossibleLoss)
-		tables, survivors = append(tables, fields), append(survivors, segment.Survivors...)
+		tables = append(tables, fields)
 	}
 	if IsJSONOutput(command) {
 		err = PrintJSON(command, plan)
@@ -62,9 +60,9 @@ func refuseUnconfirmedRecovery(command *cobra.Command, name string, plan *apiv1.
 	if err != nil {
 		return err
 	}
-	arguments := name
-	if slices.Sort(survivors); len(survivors) > 0 {
-		arguments += " --from " + strings.Join(slices.Compact(survivors), ",")
+	arguments := request.Name
+	if len(request.Survivors) > 0 {
+		arguments += " --from " + strings.Join(request.Survivors, ",")
 	}
 	return fmt.Errorf("nothing was changed, and a node that returns with its data loses no write; to accept the loss, run 'drainless disk recover %s --confirm %s'",
 		arguments, plan.ConfirmationCode)
@@ -86,6 +84,10 @@ func finishRecovery(command *cobra.Command, client *apiclient.Client, name strin
 		}
 		if disk.WaitingSegmentCount == 0 {
 			return useDisk(command, client, name, nil, func(*apiv1.Disk, *image.Disk) error { return nil })
+		}
+		if disk.IsRecoveryBlocked {
+			return fmt.Errorf("a survivor of disk %s has found unreadable index pages during the copy, and the confirmed plan did not give up their blocks; "+
+				"run 'drainless disk recover %[1]s' again for a plan that does", name)
 		}
 		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return err

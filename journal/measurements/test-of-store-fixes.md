@@ -7,9 +7,6 @@ A model that had not written them ran the real programs as separate processes, o
 - [lost-chunk-over-discard-reads-zeros](../bugs/store/lost-chunk-over-discard-reads-zeros.md)
 - [damaged-survivor-reads-zeros](../bugs/store/damaged-survivor-reads-zeros.md)
 - [overwrite-import-stops-at-bulk-limit](../bugs/store/overwrite-import-stops-at-bulk-limit.md)
-
-## Found, and open
-
 - [recover-waits-for-unnoticed-lost-chunk](../bugs/store/recover-waits-for-unnoticed-lost-chunk.md)
 
 ## What held
@@ -33,8 +30,8 @@ The two tests that asserted zeros, the one on an abandoned voter and the export'
 
 ## Leads
 
-- If a VM stops just after a short cut and a migration, the lagging replica counts as healthy for 2 s, and `store maintenance` releases a peer. Seen once.
+- If a VM stops just after a short cut and a migration, the lagging replica counts as healthy for 2 s, and `store maintenance` releases a peer. Seen once. [Fixed](../bugs/store/lagging-replica-is-healthy-after-migration.md).
 - A clone of a snapshot with a lost range retries instead of failing at once. By the code it gives up after two minutes.
-- `--from` applies to all segments, so a choice among one segment's replicas may exclude another's survivor.
-- Index pages that are unreadable only during the first start after the upgrade may keep the repair of a 0.4.0 log from running.
+- `--from` applies to all segments, so a choice among one segment's replicas may exclude another's survivor. [Fixed](../bugs/store/choice-of-survivors-applies-to-all-segments.md).
+- Index pages that are unreadable only during the first start after the upgrade may keep the repair of a 0.4.0 log from running. [Shown and fixed](../bugs/store/unreadable-index-skips-upgrade-repair.md).
 - Latency and packet loss on one node were not tested, since the kernel has no `netem`.

@@ -104,7 +104,7 @@ func (s *segment) isCopyComplete() bool {
 	case testhook.IsMutated(testhook.VoteBeforeRebuild) || copiedCount > 0 && testhook.IsMutated(testhook.CopyFromOneSource):
 		return true
 	case s.phase == phaseSeeding:
-		return s.countSources(func(p *pair) bool { return !p.isCopied }) == 0
+		return s.countSources(func(p *pair) bool { return !p.isCopied }) == 0 && !s.isRestoringRetiredBlocks()
 	case copiedCount < vdisk.Quorum:
 		return s.isCopiedFromAllVoters()
 	}

@@ -73,16 +73,22 @@ func (s *segment) explainPendingSearch() string {
 // scheduleFormerSearch gives the segment a pair with each former replica that it has yet to ask.
 func (r *repairer) scheduleFormerSearch(s *segment, now time.Duration) {
 	unsearched := slices.DeleteFunc(s.listUnsearchedFormers(), func(former vdisk.Member) bool { return former.Address == "" || !s.isMember() })
+	r.updateFormerPairs(s, unsearched, false, now)
+	r.updateFormerPairs(s, s.listAwaitedVoters(), true, now)
+}
+
+// updateFormerPairs makes unsearched the peers of the pairs that have the given isForMissingBlocks.
+func (r *repairer) updateFormerPairs(s *segment, unsearched []vdisk.Member, isForMissingBlocks bool, now time.Duration) {
 	s.formerPairs = slices.DeleteFunc(s.formerPairs, func(p *pair) bool {
-		isObsolete := !p.isCurrent() || !slices.ContainsFunc(unsearched, p.peer.isLinkTo)
+		isObsolete := !p.isCurrent() || p.isForMissingBlocks == isForMissingBlocks && !slices.ContainsFunc(unsearched, p.peer.isLinkTo)
 		if isObsolete {
 			p.peer.removePair(p)
 		}
 		return isObsolete
 	})
 	for _, former := range unsearched {
-		if !slices.ContainsFunc(s.formerPairs, func(p *pair) bool { return p.peer.isLinkTo(former) }) {
-			p := &pair{segment: s, peer: r.ensurePeer(former), context: &wire.Context{Config: s.token}, round: s.repairRound, isFormer: true}
+		if !slices.ContainsFunc(s.formerPairs, func(p *pair) bool { return p.isForMissingBlocks == isForMissingBlocks && p.peer.isLinkTo(former) }) {
+			p := &pair{segment: s, peer: r.ensurePeer(former), context: &wire.Context{Config: s.token}, round: s.repairRound, isFormer: true, isForMissingBlocks: isForMissingBlocks}
 			p.peer.pairCount++
 			p.peer.schedulePair(p, now)
 			s.formerPairs = append(s.formerPairs, p)
@@ -92,7 +98,12 @@ func (r *repairer) scheduleFormerSearch(s *segment, now time.Duration) {
 
 // planFormerSearch gives the transfer a step for each maxPullBlocks of the damaged versions, and at least one.
 func (t *transfer) planFormerSearch() {
-	t.neededVersions = slices.SortedFunc(maps.Keys(t.pair.segment.corrupt), func(a, b blockVersion) int {
+	versions := maps.Keys(t.pair.segment.corrupt)
+	if t.pair.isForMissingBlocks {
+		t.missingVersions = t.pair.segment.listMissingVersions()
+		versions = maps.Keys(t.missingVersions)
+	}
+	t.neededVersions = slices.SortedFunc(versions, func(a, b blockVersion) int {
 		return cmp.Or(cmp.Compare(a.block, b.block), a.version.Compare(b.version))
 	})
 	t.steps = slices.Repeat([]step{{kind: wire.KindPullSettled}}, max(1, (len(t.neededVersions)+maxPullBlocks-1)/maxPullBlocks))
@@ -116,6 +127,9 @@ func (t *transfer) handleFormerReply(reply *wire.Message) error {
 	if reply.Status != wire.StatusOK || reply.Flags&wire.FlagLost == 0 || reply.Body == nil ||
 		reply.Blocks.Len() != len(reply.Body.Extents) || reply.GetPayloadBytes() != reply.Blocks.Len()*vdisk.BlockBytes {
 		return fmt.Errorf("the former replica answered with status %d and flags %#x", reply.Status, reply.Flags)
+	}
+	if t.pair.isForMissingBlocks {
+		return t.storeFoundBlocks(reply)
 	}
 	// Another directory may have some versions, but the absence of one proves nothing, as after a read error.
 	isOtherDirectory := slices.ContainsFunc(s.search.formers.replicas, func(former vdisk.Member) bool {

@@ -9,6 +9,7 @@ import (
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/wire"
 )
 
 // MissingBlockTimeout is how long a learner waits for the third voter if the other two both have
@@ -31,10 +32,12 @@ type missingBlocks struct {
 type missingExtent struct {
 	engine.Extent
 	isSettled bool
+	// sealEpoch was the replica's when a source listed the extent. A later seal may void an unsettled one.
+	sealEpoch vdisk.Epoch
 }
 
 func (m *missingBlocks) addVersion(source *pair, missing blockVersion, isSettled bool) {
-	extents := m.extents[source]
+	extents, sealEpoch := m.extents[source], source.segment.state.GetSeal().Epoch
 	if len(extents) > 0 {
 		last := &extents[len(extents)-1]
 		if last.Version == missing.version && last.isSettled == isSettled &&
@@ -46,7 +49,7 @@ func (m *missingBlocks) addVersion(source *pair, missing blockVersion, isSettled
 	if m.extents == nil {
 		m.extents = map[*pair][]missingExtent{}
 	}
-	m.extents[source] = append(extents, missingExtent{engine.Extent{Version: missing.version, FirstBlock: missing.block, BlockCount: 1}, isSettled})
+	m.extents[source] = append(extents, missingExtent{engine.Extent{Version: missing.version, FirstBlock: missing.block, BlockCount: 1}, isSettled, sealEpoch})
 }
 
 func (s *segment) lacksVersion(needed blockVersion) bool {
@@ -147,9 +150,58 @@ func (s *segment) awaitsMissingBlocks() bool {
 	if now >= m.deadline && s.hasUnconfirmedVersion() {
 		m.deadline = now + CompareDelay
 	}
-	m.awaitedVoters = s.findUncopiedVoters()
+	if awaitedVoters := s.findUncopiedVoters(); awaitedVoters != m.awaitedVoters {
+		m.awaitedVoters = awaitedVoters
+		s.markChanged(false)
+	}
 	s.updateReport()
 	return m.awaitedVoters != 0 && now < m.deadline
+}
+
+// listAwaitedVoters returns the voters that the copy waits for. One whose directory was rolled
+// back serves no copy, but is searched like a former replica, since an exact version is the same anywhere.
+func (s *segment) listAwaitedVoters() (voters []vdisk.Member) {
+	for slot, voter := range s.config.Members {
+		if s.missing.awaitedVoters&(1<<slot) != 0 && s.isMember() && s.needsCopy() {
+			voters = append(voters, voter)
+		}
+	}
+	return voters
+}
+
+// listMissingVersions maps each missing version that the replica still lacks to its extent, a settled one if possible.
+func (s *segment) listMissingVersions() map[blockVersion]missingExtent {
+	versions := map[blockVersion]missingExtent{}
+	for _, p := range s.pairs {
+		for _, missing := range s.missing.extents[p] {
+			for offset := range uint64(missing.BlockCount) {
+				if needed := (blockVersion{missing.FirstBlock + offset, missing.Version}); s.lacksVersion(needed) && !versions[needed].isSettled {
+					versions[needed] = missing
+				}
+			}
+		}
+	}
+	return versions
+}
+
+// storeFoundBlocks takes the reply of an awaited voter to a search.
+func (t *transfer) storeFoundBlocks(reply *wire.Message) error {
+	s := t.pair.segment
+	for index, extent := range reply.Body.Extents {
+		block := reply.Blocks.Get(index)
+		found := blockVersion{extent.FirstBlock, block.Version}
+		missing, isMissing := t.missingVersions[found]
+		if isMissing && block.State == wire.BlockData && (missing.isSettled || missing.sealEpoch == s.state.GetSeal().Epoch) {
+			testhook.MarkBranch("replica.copied-from-awaited-voter")
+			if err := s.storeCopy(newBlockWrite(found, wire.GetBlockBytes(reply.Data.Bytes, index), block.Checksum), missing.isSettled); err != nil {
+				return err
+			}
+		}
+	}
+	if t.isDone() {
+		t.pair.peer.schedulePair(t.pair, s.node.config.Now()+CompareDelay+time.Duration(len(t.missingVersions))*retryDelayPerBlock)
+	}
+	return nil
 }
 
 // storeMissingBlocks skips a block that is completely copied from two sources. Its

@@ -43,6 +43,7 @@ func (s *segment) prepareGeneration(config *vdisk.SegmentConfig, index int, hasN
 			return err
 		}
 	}
+	s.hasUnreadableChunks = false
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -166,9 +167,9 @@ func (s *segment) updateHealth(now time.Duration) bool {
 	if !s.isMember() {
 		return false
 	}
-	if s.needsCopy() {
-		_ = s.finishCopy() // The next tick repeats it.
-		if isBlocked := s.needsCopy() && s.lacksSources(now); isBlocked != s.isCopyBlocked {
+	if s.hasUnreadableChunks = s.hasUnreadableChunks && len(s.listUnreadableChunks()) > 0; s.needsCopy() {
+		_ = errors.Join(s.restoreRetiredChunk(), s.finishCopy()) // The next tick repeats them.
+		if isBlocked := s.needsCopy() && s.lacksSources(now); isBlocked != s.isCopyBlocked || s.hasUnreadableChunks != s.report.HasUnreadableChunks {
 			s.isCopyBlocked = isBlocked
 			s.updateReport()
 		}
@@ -180,7 +181,6 @@ func (s *segment) updateHealth(now time.Duration) bool {
 	if len(s.pairs) > 0 && s.pairs[0].isCurrent() {
 		s.unreachableMembers = s.findUnreachableMembers()
 	}
-	s.hasUnreadableChunks = s.hasUnreadableChunks && len(s.listUnreadableChunks()) > 0
 	s.updateHostAbsence(now)
 	s.updateReport()
 	return s.lag.hasGap() && !s.lag.isBehind || s.isChanged || s.hostAbsence.isDetected() || s.getActiveGrant() != 0

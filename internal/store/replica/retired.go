@@ -1,7 +1,13 @@
 package replica
 
 import (
+	"math"
+
+	"drainless/internal/platform/buffer"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/replica/eligibility"
+	"drainless/internal/store/wire"
 )
 
 // A learner that must start its copy again may have the last intact copy of a version. So its earlier data stays
@@ -33,9 +39,52 @@ func (s *segment) freeRetiredBlocks(stored *engine.Write) {
 // releaseRetiredBlocks deletes them once the copy has ended or the replica is dropped.
 func (s *segment) releaseRetiredBlocks() {
 	if s.hasRetiredBlocks && (!s.needsCopy() || s.phase == phaseDropped) {
-		s.hasRetiredBlocks = false
-		s.node.deleteObsoleteKey(s.key.GetRetired())
+		s.deleteRetiredBlocks()
 	}
+}
+
+func (s *segment) deleteRetiredBlocks() {
+	s.hasRetiredBlocks, s.nextRetiredChunk = false, 0
+	s.node.deleteObsoleteKey(s.key.GetRetired())
+}
+
+// isRestoringRetiredBlocks is true for a seed whose earlier sources are lost. It neither votes nor is copied until it has taken its data back.
+func (s *segment) isRestoringRetiredBlocks() bool {
+	return s.hasRetiredBlocks && s.getRole() == eligibility.RoleSeed
+}
+
+// restoreRetiredChunk moves back the intact settled data of one chunk. A zero range may stand for a block that
+// freeRetiredBlocks has freed, so it is left out, like a chunk with unreadable index pages.
+func (s *segment) restoreRetiredChunk() error {
+	for s.isRestoringRetiredBlocks() {
+		extents, nextChunk, listErr := s.node.engine.ListChanges(s.key.GetRetired(), vdisk.Version{}, vdisk.Version{Epoch: math.MaxUint64}, s.nextRetiredChunk)
+		if len(extents) > 0 && listErr == nil {
+			if err := s.restoreRetiredData(getChunkStart(getChunk(extents[0].FirstBlock))); err != nil {
+				return err
+			}
+		}
+		if s.nextRetiredChunk = nextChunk; nextChunk == 0 {
+			s.deleteRetiredBlocks()
+		}
+		if len(extents) > 0 {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *segment) restoreRetiredData(firstBlock uint64) error {
+	blocks, data := make([]engine.Block, engine.ChunkBlocks), buffer.Get(engine.ChunkBlocks*vdisk.BlockBytes)
+	defer data.Release()
+	s.node.engine.BeginRead(s.key.GetRetired(), engine.ViewSettled, firstBlock, blocks, data.Bytes).Finish()
+	for index, block := range blocks {
+		if stored := (blockVersion{firstBlock + uint64(index), block.Version}); block.State == engine.BlockData && !s.hasSettled(stored) {
+			if err := s.storeCopy(newBlockWrite(stored, wire.GetBlockBytes(data.Bytes, index), block.Checksum), true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // loadRetiredKey relies on the key sorting after that of its segment.

@@ -43,6 +43,8 @@ type segment struct {
 	missing       missingBlocks
 	// hasRetiredBlocks is true while the engine has the segment's retired key.
 	hasRetiredBlocks bool
+	// nextRetiredChunk is the position of restoreRetiredChunk.
+	nextRetiredChunk uint32
 	// position is that of the latest mutation, and statePosition that of the metadata.
 	position, statePosition engine.Position
 	// corrupt has every stored version that is lost or has failed verification.

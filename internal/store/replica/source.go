@@ -81,7 +81,7 @@ func (h *handler) servePeerRequest(request *wire.Message, s *segment) *pullReply
 func (s *segment) admitPeerRequest(request *wire.Message, requester string) bool {
 	s.applyBootConfirmation()
 	purpose := eligibility.Purpose{Action: eligibility.ServeCatchUp}
-	if eligibility.Decide(s.getEligibility(), purpose) != eligibility.Eligible || s.mergeState(&request.Body.State) != nil {
+	if eligibility.Decide(s.getEligibility(), purpose) != eligibility.Eligible || s.isRestoringRetiredBlocks() || s.mergeState(&request.Body.State) != nil {
 		return false
 	}
 	// A copy starts with this request, and does not outlast its connection.

@@ -34,6 +34,8 @@ type pair struct {
 	isProbing        bool
 	// isFormer is true for a pair in segment.formerPairs.
 	isFormer bool
+	// isForMissingBlocks is true for such a pair whose peer is a voter that the copy waits for.
+	isForMissingBlocks bool
 	// isVerifying is true if the replica was unverified at the start of the latest transfer.
 	isVerifying bool
 	// isRefused is true if the peer has answered the latest transfer with wire.StatusUnavailable.
@@ -98,6 +100,8 @@ type transfer struct {
 	lackingBlockCount int
 	// neededVersions have yet to be requested from a former replica.
 	neededVersions []blockVersion
+	// missingVersions is the result of listMissingVersions, if the pair has isForMissingBlocks.
+	missingVersions map[blockVersion]missingExtent
 	// unreadableChunks, if there are any, are all that the transfer pulls after the unsettled writes.
 	unreadableChunks []engine.UnreadableChunk
 	layers           layerPass

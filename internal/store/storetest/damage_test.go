@@ -1,7 +1,6 @@
 package storetest_test
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/knownissue"
 )
 
 // replaceOnlyIntactVoter replaces node 2, which is down and has the only intact copy of the value 1.
@@ -357,9 +355,8 @@ func TestLearnerDoesNotWaitForAConnectedVoterThatWasRolledBack(t *testing.T) {
 	f.Nodes[2].Start()
 	f.RunFor(2 * replica.MissingBlockTimeout)
 	require.True(t, f.hasDetectedRollback(2))
-	var violation error
-	if f.getReport(3).AwaitedVoters != 0 {
-		violation = errors.New("the learner waits for a connected node that has the block intact")
-	}
-	knownissue.ExpectFailure(t, "learner-waits-for-connected-node", violation)
+	require.Zero(t, f.getReport(3).AwaitedVoters)
+	require.Equal(t, value(1), f.getStored(3, 0))
+	f.finishMove()
+	require.Equal(t, []value{1, 2}, f.read(o, 0, 2))
 }

@@ -1,7 +1,6 @@
 package storetest_test
 
 import (
-	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
 	"drainless/internal/store/storetest"
-	"drainless/internal/testing/knownissue"
 )
 
 // newPagedFixture returns an owner that has written 1 to the first block of each of two chunks.
@@ -165,19 +163,28 @@ func TestGenerationReturnsNoOlderVersionFromBeneathAnUnreadableChunk(t *testing.
 	}
 }
 
-func TestGenerationCompletesIfItsSeedNoticesLostIndexPagesLate(t *testing.T) {
-	f, o := newPagedFixture(t)
-	o.host.Crash()
-	f.RunFor(quietPeriod)
-	f.wipeNode(1)
-	f.wipeNode(2)
-	require.True(t, f.Nodes[0].FileSystem.CorruptIndexPages(f.Nodes[0].Engine, f.disk.GetKey(0), 0))
-	require.False(t, f.hasUnreadableChunk(0))
-	f.recoverSegment(0b001, 0, 1, 2)
-	var violation error
-	if !f.RunUntil(scriptTimeout, func() bool { return f.getReport(1).IsVoting && f.getReport(2).IsVoting }) {
-		require.True(t, f.getReport(0).HasUnreadableChunks)
-		violation = errors.New("the members do not vote until a second recovery")
+func TestSeedReportsOnlyTheLostIndexPagesThatBlockItsGeneration(t *testing.T) {
+	for _, seedSlots := range []uint8{0b001, 0b011} {
+		f, o := newPagedFixture(t)
+		f.hold(isRepair)
+		f.writeWithout(o, 1, 0, 2)
+		f.RunFor(3 * quietPeriod)
+		o.host.Crash()
+		f.wipeNode(2)
+		require.True(t, f.Nodes[0].FileSystem.CorruptIndexPages(f.Nodes[0].Engine, f.disk.GetKey(0), 0))
+		require.False(t, f.hasUnreadableChunk(0))
+		f.recoverSegment(seedSlots, 0, 1, 2)
+		f.resumeRepair()
+		f.waitUntil(func() bool { return f.getReport(0).HasUnreadableChunks })
+		blockedVersion := f.getReport(0).ConfigVersion
+		require.False(t, f.RunUntil(scriptTimeout, func() bool { return f.getReport(2).IsVoting }))
+
+		f.recoverSegment(seedSlots, 0, 1, 2)
+		f.waitUntil(func() bool {
+			report := f.getReport(0)
+			require.False(t, report.ConfigVersion > blockedVersion && report.HasUnreadableChunks)
+			return f.Authority.IsFullyReplicated()
+		})
+		f.requireEveryPairReads(f.coldStart("b"), engine.ChunkBlocks, 1)
 	}
-	knownissue.ExpectFailure(t, "recover-waits-for-unnoticed-lost-chunk", violation)
 }

@@ -4,8 +4,11 @@
 
 **Cause.** The learner waits for the third voter, whose new incarnation serves no copy. It is searched as a former replica only after the promotion.
 
-**Open.** No fix was tried. An automatic abandonment could store as lost a version that was on no quorum, which hides the intact data beneath it. The learner would have to search that node first.
+**Fix.** The learner asks each voter that it waits for, as it would a former replica, for exactly the versions that its sources have corrupt. An exact version is the same in any directory. It stores an unsettled one only if no seal has arrived since a source listed it.
+If the directory lacks a version, the wait goes on, since the node's latest directory may have it. The message names `store abandon` then.
 
-The message told the operator to start the running node. It now names the data directory as the cause, and says what `store abandon` gives up, which `TestLearnerThatWaitsForAConnectedNodeNamesItsDataDirectory` checks.
+**Rejected.** An automatic abandonment could store as lost a version that was on no quorum, which hides the intact data beneath it.
 
-**Test.** `TestLearnerDoesNotWaitForAConnectedVoterThatWasRolledBack` is expected to fail.
+**Cost.** One search every 5 s or more while a learner waits. Nodes of 0.4.0 answer it.
+
+**Tests.** `TestLearnerDoesNotWaitForAConnectedVoterThatWasRolledBack`, and `TestLearnerThatWaitsForAConnectedNodeNamesItsDataDirectory` for the message.

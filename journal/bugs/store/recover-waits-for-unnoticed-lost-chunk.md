@@ -1,6 +1,6 @@
 # `disk recover` does not return if its survivor notices lost index pages only during the copy
 
-**Found by** a tester of the store's fixes (a model). **Open**, for lack of time.
+**Found by** a tester of the store's fixes (a model).
 
 ## How it showed
 
@@ -10,10 +10,12 @@ A stopped disk lost two replicas, and the third had damaged index pages that not
 
 A seed gives up only the chunks that it knows to be unreadable when it joins the generation. No member can copy a later one, and the command waits for their votes.
 
-## Possible fix
+## Fix
 
-The seed could read its index pages for the plan, or the command could end and name the second recovery. Dropping the pages unasked would lose data that the operator has not confirmed.
+A seed reports an unreadable chunk also while it copies, and forgets those that it gave up when it joined. The disk then has `is_recovery_blocked`, and the command fails and names the second recovery, whose plan lists the loss. The copy goes on if the pages become readable.
+
+Dropping the pages unasked would lose data that the operator has not confirmed, perhaps for a transient error. Reading them for the plan would take 1 GiB per segment of 256 GiB, within a survey's 10 s.
 
 ## Test
 
-`TestGenerationCompletesIfItsSeedNoticesLostIndexPagesLate` in `internal/store/storetest` is expected to fail.
+`TestSeedReportsOnlyTheLostIndexPagesThatBlockItsGeneration` in `internal/store/storetest`, and `TestRecoveryIsBlockedByASeedThatFindsAnUnreadableChunkAfterThePlan` in `internal/controller/core/segments`.

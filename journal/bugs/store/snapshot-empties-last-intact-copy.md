@@ -16,7 +16,7 @@ The engine moves the segment to a retired key instead, with one record. The copy
 
 ## Cost
 
-Record kind 19 in log format 6. `disk recover` during such a copy does not merge the retired blocks.
+Record kind 19 in log format 6. A `disk recover` during such a copy [takes the blocks back](recover-deletes-retired-blocks.md).
 
 ## Test
 

@@ -42,6 +42,13 @@ func (g *group) mayHaveBlockedChunk() bool {
 		g.countVoters(func(r *replica) bool { return r.hasData() && !r.hasUnreadableChunks }) < vdisk.Quorum
 }
 
+// hasUnreadableSeed reports whether a seed has found an unreadable chunk since it joined the generation, which keeps the others from copying it.
+func (g *group) hasUnreadableSeed() bool {
+	return g.countVoters(func(r *replica) bool {
+		return g.SeedSlots&(1<<r.index) != 0 && r.isCurrent() && r.reportedVersion == g.Version && r.hasUnreadableChunks
+	}) > 0
+}
+
 // describeChunkWait returns "" unless mayHaveBlockedChunk.
 func (g *group) describeChunkWait() string {
 	if !g.mayHaveBlockedChunk() {

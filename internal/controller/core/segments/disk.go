@@ -222,6 +222,7 @@ func (d *Disk) BuildView() *apiv1.Disk {
 	for _, g := range d.groups {
 		if g.isWaiting {
 			view.WaitingSegmentCount++
+			view.IsRecoveryBlocked = view.IsRecoveryBlocked || g.hasUnreadableSeed()
 		}
 		if g.isDegraded {
 			if view.DegradedSegmentCount++; view.DegradedSegmentCount == 1 {

@@ -1,8 +1,6 @@
 package segments_test
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -18,7 +16,6 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -137,6 +134,45 @@ func TestSegmentWithAnUnreadableChunkAndOneIntactVoterCanBeRecovered(t *testing.
 	require.Contains(t, c.GetDisk("disk-0").Problem, "disk recover disk-0")
 }
 
+func TestRecoveryIsBlockedByASeedThatFindsAnUnreadableChunkAfterThePlan(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	for _, s := range c.Stores[1:] {
+		s.Wipe()
+		s.EditReport = func(report *nodepb.SegmentReport) { report.IsVoting = false }
+		s.Start()
+	}
+	c.Sleep(5 * time.Second)
+	request := &apiv1.RecoverDiskRequest{Name: "disk-0"}
+	request.ConfirmationCode = coretest.MustCall(c, (*core.Core).RecoverDisk, request).ConfirmationCode
+	coretest.MustCall(c, (*core.Core).RecoverDisk, request)
+	c.Sleep(time.Second)
+	require.False(t, c.GetDisk("disk-0").IsRecoveryBlocked)
+	editReports(c, c.Stores[0], func(report *nodepb.SegmentReport) { report.HasUnreadableChunks = true })
+	require.True(t, c.GetDisk("disk-0").IsRecoveryBlocked)
+	require.Contains(t, coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"}).Segments[0].PossibleLoss, "unreadable chunks")
+}
+
+func TestChoiceOfOneSegmentKeepsTheSurvivorsOfTheOthers(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisk("disk", 512*coretest.Mebibyte)
+	c.WaitForRedundancy()
+	for _, s := range c.Stores {
+		editReports(c, s, func(report *nodepb.SegmentReport) { report.IsBehind, report.HasUnreadableChunks = true, true })
+	}
+	listSurvivors := func(choices ...string) (survivors [][]string) {
+		for _, segment := range coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk", Survivors: choices}).Segments[:2] {
+			survivors = append(survivors, segment.Survivors)
+		}
+		return survivors
+	}
+	require.Equal(t, [][]string{{"store-0", "store-1", "store-2"}, {"store-2"}}, listSurvivors("1:store-2"))
+	require.Equal(t, [][]string{{"store-0"}, {"store-1", "store-2"}}, listSurvivors("store-0", "1:store-1", "1:store-2"))
+	for _, choice := range []string{"99:store-0", "1:absent", "1:", ":store-0", "01:store-0"} {
+		coretest.RequireRefusal(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk", Survivors: []string{choice}}, codes.FailedPrecondition, "has no data")
+	}
+}
+
 func TestLostIncarnationAtAnOldAddressDoesNotMakeItsStoreUnreachable(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 1, 3)
 	c.CreateDisks(1)
@@ -232,26 +268,35 @@ func TestGrowthBeyondWhatItsSegmentsCanHoldIsRefusedIfMoreNodesWouldHelp(t *test
 	}
 }
 
-func TestMemberThatJoinsBeforeALateEndReportGetsAnExactPosition(t *testing.T) {
-	c := coretest.NewCluster(t, 1, 1, 3)
-	vm := c.CreateVM("vm", "host-0")
-	diskID := c.GetDisk("vm-0").Id
-	c.AddStores(1)
-	c.StartMove()
-	c.WaitForRemoval("store-0")
-	// The guest has ended before the move, so its state has only the first three members.
-	state := coretest.EncodeStoreState(diskID, vm.GrantNumber, 7, 7, 7)
-	for slot, s := range c.Stores[:3] {
-		binary.LittleEndian.PutUint64(state[8*(8+3*slot):], s.GetIncarnation())
+func TestOnlyAMemberThatJoinsAfterAUsersStartCountsAsUnused(t *testing.T) {
+	for _, hasJoinedEarlier := range []bool{false, true} {
+		c := coretest.NewCluster(t, 1, 1, 3)
+		c.CreateDisks(1)
+		replaceVoter := func() {
+			c.AddStores(1)
+			c.StartMove()
+			c.WaitForRemoval("store-0")
+		}
+		if hasJoinedEarlier {
+			c.GrantDisk("disk-0") // Its holder leaves no state.
+			c.Sleep(time.Hour)
+			replaceVoter()
+		}
+		grant := c.GrantDisk("disk-0")
+		diskID := vdisk.ID(grant.Disk.Id)
+		_, versions, err := client.ExtractConfigVersions(diskID, 1, grant.ExactStoreState)
+		require.NoError(t, err)
+		// Only two of the first members have answered this user, whose report is late.
+		answered := []client.StateMember{{}, {Incarnation: c.Stores[1].GetIncarnation(), IsUnused: true}, {Incarnation: c.Stores[2].GetIncarnation(), IsUnused: true}}
+		state := client.SelectPositions(diskID, nil, [][]client.StateMember{answered}, versions...)
+		if !hasJoinedEarlier {
+			replaceVoter()
+		}
+		coretest.MustCall(c, coretest.AsQuery((*core.Core).ReleaseDisk), &apiv1.ReleaseDiskRequest{DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber, StoreState: state})
+		positions := client.ListPositions(diskID, 1, c.GrantDisk("disk-0").ExactStoreState, 0)
+		require.GreaterOrEqual(t, len(positions), 2)
+		require.Equal(t, !hasJoinedEarlier, len(positions) == vdisk.ReplicaCount)
 	}
-	c.ExitGuestWithState(vm, state)
-	positions := client.ListPositions(vdisk.ID(diskID), 1, c.GrantDisk("vm-0").ExactStoreState, 0)
-	require.GreaterOrEqual(t, len(positions), 2)
-	var violation error
-	if len(positions) < vdisk.ReplicaCount {
-		violation = errors.New("nothing but both peers can verify the new member after its restart")
-	}
-	knownissue.ExpectFailure(t, "late-end-report-leaves-new-voter-unverified", violation)
 }
 
 func TestExportWaitsForConnectedVotersToVerifyEachOther(t *testing.T) {

@@ -25,8 +25,8 @@ type groupRecovery struct {
 	generation    uint32
 }
 
-// PlanRecovery changes nothing. allowedNames, unless it is empty, limits the stores whose data is used.
-func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (*Recovery, error) {
+// PlanRecovery changes nothing. choices is apiv1.RecoverDiskRequest.Survivors.
+func (m *Manager) PlanRecovery(d *Disk, survey *Survey, choices []string) (*Recovery, error) {
 	plan := &Recovery{View: &apiv1.RecoveryPlan{}}
 	digest := sha256.New()
 	isUsed, config := map[string]bool{}, newConfig(d.Disk)
@@ -41,14 +41,14 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 			continue
 		}
 		found := slices.DeleteFunc(slices.Clone(survey.replicas[id.index]), func(r surveyedReplica) bool { return r.isEmpty })
-		survivors, rivals := selectSurvivors(found, allowedNames)
+		survivors, rivals := selectSurvivors(found, listChosenNames(choices, id.index))
 		if len(rivals) > 0 {
 			return nil, newChoiceError(id, rivals)
 		}
 		// The survey has given the record the highest version that any store has.
 		recovered := groupRecovery{segmentID: id, survivorCount: len(survivors), generation: id.getNextGeneration()}
 		for _, r := range found {
-			isUsed[r.store.Name] = true
+			isUsed[r.store.Name], isUsed[formatChoice(id.index, r.store.Name)] = true, true
 		}
 		view := &apiv1.SegmentRecovery{
 			Index: id.index, OffsetBytes: uint64(id.index) * layout.UnitBytes, SizeBytes: layout.GetSegmentBlocks(int(id.index)) * vdisk.BlockBytes,
@@ -72,7 +72,7 @@ func (m *Manager) PlanRecovery(d *Disk, survey *Survey, allowedNames []string) (
 	if len(plan.groups) == 0 {
 		return plan, nil
 	}
-	for _, name := range allowedNames {
+	for _, name := range choices {
 		if !isUsed[name] {
 			return nil, fmt.Errorf("store node %.100q is not connected, or has no data of the segments of disk %q that lack a quorum", name, d.Name)
 		}

@@ -17,6 +17,25 @@ func (r surveyedReplica) getWatermark() vdisk.Version {
 
 func (r surveyedReplica) getGeneration() uint32 { return vdisk.GetGeneration(r.JoinedVersion) }
 
+// formatChoice returns the choice of a store for one segment. No name has a colon.
+func formatChoice(segmentIndex uint32, name string) string { return fmt.Sprint(segmentIndex, ":", name) }
+
+// listChosenNames returns the stores that are chosen for the segment or, if there is none, for all segments.
+func listChosenNames(choices []string, segmentIndex uint32) []string {
+	var ownNames, commonNames []string
+	for _, choice := range choices {
+		if name, isOwn := strings.CutPrefix(choice, formatChoice(segmentIndex, "")); isOwn {
+			ownNames = append(ownNames, name)
+		} else if !strings.Contains(choice, ":") {
+			commonNames = append(commonNames, choice)
+		}
+	}
+	if len(ownNames) > 0 {
+		return ownNames
+	}
+	return commonNames
+}
+
 // selectSurvivors returns up to three replicas of one generation, the most complete first. If any such
 // choice may discard a completed write, it returns the rivals among which the operator must choose instead.
 func selectSurvivors(found []surveyedReplica, allowedNames []string) (survivors, rivals []surveyedReplica) {
@@ -86,7 +105,7 @@ func newChoiceError(id segmentID, rivals []surveyedReplica) error {
 		}
 		descriptions = append(descriptions, fmt.Sprintf("%s (%s, generation %d, writes up to version %s)", r.store.Name, state, r.getGeneration(), r.getWatermark()))
 	}
-	return fmt.Errorf("segment %d of disk %q can merge at most %d replicas, of one generation, and each of these may have a write that the others lack: %s; name the ones to keep with --from",
+	return fmt.Errorf("segment %d of disk %q can merge at most %d replicas, of one generation, and each of these may have a write that the others lack: %s; name the ones to keep with --from %[1]d:NAME,%[1]d:NAME",
 		id.index, id.disk.Name, vdisk.ReplicaCount, strings.Join(descriptions, ", "))
 }
 
