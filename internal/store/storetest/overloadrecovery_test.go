@@ -14,7 +14,6 @@ import (
 	"drainless/internal/store/client"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/knownissue"
 )
 
 var overloadSeedCount = flag.Uint64("overload-seed-count", 1, "number of seeds per resource and cause of TestOverloadEndsAfterItsCause")
@@ -361,5 +360,5 @@ func TestCatchUpOverBusyLinksEndsInTime(t *testing.T) {
 func TestScanOverBusyLinksEndsInTime(t *testing.T) {
 	t.Parallel()
 	const scanIndex, seed = 1, 23
-	knownissue.ExpectFailure(t, "busy-links-recover-late", checkOverloadEnds(t, resourceLinks, scanIndex, seed))
+	require.NoError(t, checkOverloadEnds(t, resourceLinks, scanIndex, seed))
 }

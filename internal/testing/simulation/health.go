@@ -79,7 +79,8 @@ func (w *world) sampleHealth() {
 	if len(samples) > 0 && samples[0].time+reportDelay <= w.Now() {
 		w.checkHealthyReplicas(samples[0].versions)
 	}
-	w.members.completionSamples = append(samples, completionSample{w.Now(), w.members.listCompletedVersions()})
+	samples = append(samples, completionSample{w.Now(), w.members.listCompletedVersions()})
+	w.members.completionSamples = samples
 }
 
 // checkPermit requires that the other voters of the segments of permitted have versions, which completed before the request for the permit.

@@ -18,7 +18,9 @@ func (r surveyedReplica) getWatermark() vdisk.Version {
 func (r surveyedReplica) getGeneration() uint32 { return vdisk.GetGeneration(r.JoinedVersion) }
 
 // formatChoice returns the choice of a store for one segment. No name has a colon.
-func formatChoice(segmentIndex uint32, name string) string { return fmt.Sprint(segmentIndex, ":", name) }
+func formatChoice(segmentIndex uint32, name string) string {
+	return fmt.Sprint(segmentIndex, ":", name)
+}
 
 // listChosenNames returns the stores that are chosen for the segment or, if there is none, for all segments.
 func listChosenNames(choices []string, segmentIndex uint32) []string {
