@@ -3,7 +3,6 @@ package core_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -129,30 +128,77 @@ func TestRecoveryAfterARestoreOutranksOneThatTheRecordsLack(t *testing.T) {
 	require.Equal(t, []string{"store-1", "store-5", "store-6"}, c.GetDisk("vm-0").Stores)
 }
 
-func TestRecoveriesFromTwoRestoresOfOneBackupGetDifferentGenerations(t *testing.T) {
-	c := coretest.NewCluster(t, 1, 1, 3)
-	c.CreateDisks(1)
-	backup := c.TakeSnapshot()
-	var generations []uint32
-	for _, survivor := range c.Stores[:2] {
-		others := slices.DeleteFunc(slices.Clone(c.Stores), func(s *simhost.Store) bool { return s == survivor })
-		c.SwitchStores(others, []*simhost.Store{survivor})
-		c.RestoreEtcd(backup)
+// recoverAfterTwoRestores leaves the first recovery on store-0, store-3 and store-4, which are down, and the second on store-1, store-5 and store-6.
+func recoverAfterTwoRestores(t *testing.T, afterFirstRecovery func(*coretest.Cluster)) (c *coretest.Cluster, backup map[string][]byte) {
+	c = coretest.NewCluster(t, 1, 1, 3)
+	c.CreateEmptyDisk("data")
+	backup = c.TakeSnapshot()
+	for index, survivor := range c.Stores[:2] {
+		restoreWithOnly(c, backup, survivor)
 		c.AddStores(2)
-		for _, s := range c.Stores[:3] {
-			if s != survivor {
-				coretest.MustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: s.Name})
-			}
+		if c.RecoverWithout("data", nil); index == 0 {
+			afterFirstRecovery(c)
 		}
-		c.RecoverWithout("disk-0", nil)
-		generations = append(generations, vdisk.GetGeneration(c.GetSegment("disk-0").Version))
 	}
-	var violation error
-	if generations[1] <= generations[0] {
-		violation = fmt.Errorf("the recoveries have the generations %v, expected a higher one for the second", generations)
+	return c, backup
+}
+
+// restoreWithOnly confirms the other stores of backup down.
+func restoreWithOnly(c *coretest.Cluster, backup map[string][]byte, running ...*simhost.Store) {
+	c.SwitchStores(slices.DeleteFunc(slices.Clone(c.Stores), func(s *simhost.Store) bool { return slices.Contains(running, s) }), running)
+	c.RestoreEtcd(backup)
+	c.Sleep(time.Second)
+	for _, s := range c.Stores[:3] {
+		if !s.IsUp() {
+			coretest.MustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: s.Name})
+		}
 	}
-	c.World.Violations = slices.DeleteFunc(c.World.Violations, func(other string) bool { return violation != nil && strings.Contains(other, "two configurations") })
-	knownissue.ExpectFailure(t, "second-restore-reuses-generation", violation)
+}
+
+func TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst(t *testing.T) {
+	firstHistories := map[string]func(*coretest.Cluster){
+		"equal version": func(*coretest.Cluster) {},
+		"higher version": func(c *coretest.Cluster) {
+			coretest.MustCall(c, (*core.Core).UpdateDisk, &apiv1.UpdateDiskRequest{Name: "data", SizeBytes: new(uint64(129 * coretest.Mebibyte))})
+		},
+		"higher generation": func(c *coretest.Cluster) {
+			for _, s := range c.Stores[3:] {
+				s.Wipe()
+				s.Start()
+			}
+			c.RecoverWithout("data", nil)
+		},
+	}
+	returns := map[string]func(c *coretest.Cluster, backup map[string][]byte, first, second []*simhost.Store){
+		"at once":              func(*coretest.Cluster, map[string][]byte, []*simhost.Store, []*simhost.Store) {},
+		"after a confirmation": func(c *coretest.Cluster, _ map[string][]byte, _, _ []*simhost.Store) { c.RestoreEtcd(c.TakeSnapshot()) },
+		"before the second": func(c *coretest.Cluster, _ map[string][]byte, first, second []*simhost.Store) {
+			c.SwitchStores(second, first)
+			c.Sleep(coretest.StoreDeadAfter / 2)
+			require.Positive(c.T, first[0].GetReplicaCount(), "the only data that is left")
+		},
+		"before the second, after a third restore": func(c *coretest.Cluster, backup map[string][]byte, first, _ []*simhost.Store) {
+			restoreWithOnly(c, backup, first...)
+			c.Sleep(time.Minute)
+		},
+	}
+	for historyName, afterFirstRecovery := range firstHistories {
+		for returnName, beforeReturn := range returns {
+			t.Run(historyName+"/"+returnName, func(t *testing.T) {
+				c, backup := recoverAfterTwoRestores(t, afterFirstRecovery)
+				expected := c.GetSegment("data")
+				first := []*simhost.Store{c.Stores[0], c.Stores[3], c.Stores[4]}
+				beforeReturn(c, backup, first, []*simhost.Store{c.Stores[1], c.Stores[5], c.Stores[6]})
+				c.SwitchStores(nil, c.Stores)
+				c.Sleep(time.Minute)
+				require.Equal(t, []string{"store-1", "store-5", "store-6"}, c.GrantDisk("data").Disk.Stores)
+				require.Equal(t, expected.RecoveryUnixMs, c.GetSegment("data").RecoveryUnixMs)
+				require.Zero(t, first[0].GetReplicaCount()+first[1].GetReplicaCount()+first[2].GetReplicaCount())
+				c.RestartController(0)
+				c.GrantDisk("data")
+			})
+		}
+	}
 }
 
 func TestOnlyANewGenerationWaitsForAbsentStores(t *testing.T) {

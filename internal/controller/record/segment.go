@@ -6,6 +6,7 @@ import "drainless/internal/rpc/vdisk"
 type SegmentKey struct {
 	version, seedSlots, recoveryGrantNumber uint32
 	grownBytes                              uint64
+	recoveryUnixMs                          int64
 	members                                 [vdisk.ReplicaCount]vdisk.Member
 }
 
@@ -18,7 +19,7 @@ func (s *Segment) IsSettled() bool {
 
 // BuildKey requires IsSettled.
 func (s *Segment) BuildKey() SegmentKey {
-	key := SegmentKey{version: s.Version, seedSlots: s.SeedSlots, recoveryGrantNumber: s.RecoveryGrantNumber, grownBytes: s.GrownBytes}
+	key := SegmentKey{version: s.Version, seedSlots: s.SeedSlots, recoveryGrantNumber: s.RecoveryGrantNumber, grownBytes: s.GrownBytes, recoveryUnixMs: s.RecoveryUnixMs}
 	for slot, member := range s.Members {
 		key.members[slot] = member.Convert()
 	}

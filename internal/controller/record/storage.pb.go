@@ -291,9 +291,10 @@ type Segment struct {
 	// of the same store, unless an operator has given up their data.
 	ReplacedVoters []*Member `protobuf:"bytes,12,rep,name=replaced_voters,json=replacedVoters,proto3" json:"replaced_voters,omitempty"`
 	// As in vdisk.SegmentConfig.
-	GrownBytes    uint64 `protobuf:"varint,170,opt,name=grown_bytes,json=grownBytes,proto3" json:"grown_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GrownBytes     uint64 `protobuf:"varint,170,opt,name=grown_bytes,json=grownBytes,proto3" json:"grown_bytes,omitempty"`
+	RecoveryUnixMs int64  `protobuf:"varint,13,opt,name=recovery_unix_ms,json=recoveryUnixMs,proto3" json:"recovery_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -413,6 +414,13 @@ func (x *Segment) GetReplacedVoters() []*Member {
 func (x *Segment) GetGrownBytes() uint64 {
 	if x != nil {
 		return x.GrownBytes
+	}
+	return 0
+}
+
+func (x *Segment) GetRecoveryUnixMs() int64 {
+	if x != nil {
+		return x.RecoveryUnixMs
 	}
 	return 0
 }
@@ -805,7 +813,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x15recorded_grant_number\x18( \x01(\rH\x00R\x13recordedGrantNumber\x88\x01\x01\x12$\n" +
 	"\x0ehas_all_grants\x18+ \x01(\bR\fhasAllGrants\x12.\n" +
 	"\x13may_lack_recoveries\x18* \x01(\bR\x11mayLackRecoveriesB\x18\n" +
-	"\x16_recorded_grant_numberJ\x04\b)\x10*\"\xcc\x04\n" +
+	"\x16_recorded_grant_numberJ\x04\b)\x10*\"\xf6\x04\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\amembers\x18\x02 \x03(\v2\x1b.drainless.record.v1.MemberR\amembers\x12'\n" +
@@ -822,7 +830,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x0fis_adopted_move\x18\v \x01(\bR\risAdoptedMove\x12D\n" +
 	"\x0freplaced_voters\x18\f \x03(\v2\x1b.drainless.record.v1.MemberR\x0ereplacedVoters\x12 \n" +
 	"\vgrown_bytes\x18\xaa\x01 \x01(\x04R\n" +
-	"grownBytes\"\x81\x01\n" +
+	"grownBytes\x12(\n" +
+	"\x10recovery_unix_ms\x18\r \x01(\x03R\x0erecoveryUnixMs\"\x81\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +

@@ -1,6 +1,7 @@
 package vdisk
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 
@@ -61,6 +62,9 @@ type SegmentConfig struct {
 	// SeedSlots has a bit per member whose data starts that generation. The other
 	// members discard theirs. Without a seed the segment starts empty.
 	SeedSlots uint8 `json:"seed_slots,omitzero"`
+	// RecoveryUnixMs is the time of the latest recovery under restored records, or zero. Two
+	// restores of one backup can start the same generation, and only this orders the two.
+	RecoveryUnixMs int64 `json:"recovery_unix_ms,omitzero"`
 }
 
 // generationShift leaves each generation about a million versions.
@@ -74,6 +78,17 @@ func GetGeneration(version uint32) uint32 { return version >> generationShift }
 
 // GetFirstVersion returns the lowest configuration version of generation.
 func GetFirstVersion(generation uint32) uint32 { return generation<<generationShift + 1 }
+
+// Supersedes reports whether c is later than other, which is of the same segment.
+func (c *SegmentConfig) Supersedes(other *SegmentConfig) bool {
+	return cmp.Or(cmp.Compare(c.RecoveryUnixMs, other.RecoveryUnixMs), cmp.Compare(c.Version, other.Version)) > 0
+}
+
+// IsAbandonedBy reports whether later is of a recovery that has not known the generation of c.
+// The versions, grants and data of the two then have no order.
+func (c *SegmentConfig) IsAbandonedBy(later *SegmentConfig) bool {
+	return c.RecoveryUnixMs < later.RecoveryUnixMs && GetGeneration(c.Version) >= GetGeneration(later.Version)
+}
 
 // IsJoint reports whether the configuration has a learner.
 func (c *SegmentConfig) IsJoint() bool { return c.Learner.Node != "" }

@@ -47,8 +47,10 @@ func (Grant) getFormatVersion() byte { return minTokenFormatVersion }
 // refuse the configurations that it would misread.
 func (c SegmentConfig) getFormatVersion() byte {
 	switch {
-	case c.StripeBytes != 0 || c.GrownBytes != 0:
+	case c.RecoveryUnixMs != 0:
 		return TokenFormatVersion
+	case c.StripeBytes != 0 || c.GrownBytes != 0:
+		return layoutTokenFormatVersion
 	case c.IsJoint() || c.RecoveryGrant != 0:
 		return jointTokenFormatVersion
 	}
@@ -60,10 +62,11 @@ func (c SegmentConfig) getFormatVersion() byte {
 const (
 	// TokenFormatVersion is the highest version of signed grants and segment
 	// configurations. A token has the lowest version that has all of its fields.
-	TokenFormatVersion      = 3
-	jointTokenFormatVersion = 2
-	minTokenFormatVersion   = 1
-	tokenHeaderBytes        = 2
+	TokenFormatVersion       = 4
+	layoutTokenFormatVersion = 3
+	jointTokenFormatVersion  = 2
+	minTokenFormatVersion    = 1
+	tokenHeaderBytes         = 2
 	// MaxTokenBytes is the size above which a token is refused.
 	MaxTokenBytes = 4096
 )

@@ -11,10 +11,11 @@ import (
 
 // segment is the current configuration of one segment.
 type segment struct {
-	index      int
-	version    uint32
-	blockCount uint64
-	token      []byte
+	index          int
+	version        uint32
+	recoveryUnixMs int64
+	blockCount     uint64
+	token          []byte
 	// members has the voters, then the learner of a joint configuration.
 	members []member
 	// sharedSlots has the learner and the voter that it replaces, or is empty.
@@ -56,7 +57,7 @@ func (s *kindSet) takeFirst() wire.Kind {
 // of one configuration only, so everything unfinished starts again.
 func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (isNewer bool) {
 	seg := &a.segments[config.Index]
-	if config.Version <= seg.version {
+	if config.Version <= seg.version || config.RecoveryUnixMs < seg.recoveryUnixMs {
 		return false
 	}
 	if a.session != nil {
@@ -70,7 +71,7 @@ func (a *Attachment) installConfig(config *vdisk.SegmentConfig, token []byte) (i
 	seg.context.Retire()
 	*seg = segment{
 		index: int(config.Index), version: config.Version, blockCount: wire.GetSegmentBlocks(config), token: slices.Clone(token),
-		isFenced: seg.isFenced, cuts: seg.cuts,
+		recoveryUnixMs: config.RecoveryUnixMs, isFenced: seg.isFenced, cuts: seg.cuts,
 	}
 	a.openMembers(seg, config)
 	for _, previous := range previousMembers {

@@ -120,6 +120,23 @@ func (h *handler) checkConfig(request *wire.Message, s *segment, config *vdisk.S
 
 // installConfig adopts a configuration whose version is higher than the current one.
 func (s *segment) installConfig(config *vdisk.SegmentConfig, token []byte) error {
+	if config.IsAbandonedBy(&s.config) || s.config.IsAbandonedBy(config) {
+		// Only the controller knows whether the data of the abandoned one may be discarded.
+		return fmt.Errorf("version %d of segment %s is of another recovery than version %d", config.Version, s.key, s.config.Version)
+	}
+	return s.applyConfig(config, token)
+}
+
+// replaceAbandonedConfig also forgets the fence and the grants of the abandoned recovery.
+func (s *segment) replaceAbandonedConfig(config *vdisk.SegmentConfig, token []byte) error {
+	if err := s.discardData(); err != nil {
+		return err
+	}
+	s.isTokenRequested = true // A dropped replica sends no other report, and its gateway would keep the higher version.
+	return s.applyConfig(config, token)
+}
+
+func (s *segment) applyConfig(config *vdisk.SegmentConfig, token []byte) error {
 	next := s.metadata
 	switch index := s.node.findSelf(config); {
 	case index < 0:
@@ -260,7 +277,9 @@ func (n *Node) applyControllerToken(token []byte, command func(*segment) error) 
 	if s.phase == phaseAbsent {
 		s.lag.markBehind()
 	}
-	if config.Version > s.config.Version || testhook.IsMutated(testhook.AcceptStaleDrop) && !hasNode(&config, n.config.Name) {
+	if s.config.IsAbandonedBy(&config) {
+		err = s.replaceAbandonedConfig(&config, token)
+	} else if config.Supersedes(&s.config) || testhook.IsMutated(testhook.AcceptStaleDrop) && !hasNode(&config, n.config.Name) {
 		err = s.installConfig(&config, token)
 	}
 	switch {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
 	"drainless/internal/store/storetest"
 )
@@ -181,4 +182,56 @@ func TestGenerationFailsReadsOfAbsentBlocksOnlyIfNoSeedIsComplete(t *testing.T) 
 			f.requireLostRange(o, 0)
 		}
 	}
+}
+
+// recoverAfterRestore starts generation 16 on nodes from the data of the first, as a controller whose records have only backup.
+func (f *fixture) recoverAfterRestore(backup vdisk.SegmentConfig, recoveryUnixMs int64, nodeIndexes ...int) {
+	f.disk.Configs[0], f.disk.LastGrantNumber = backup, 1
+	f.disk.Configs[0].Version, f.disk.Configs[0].RecoveryUnixMs = vdisk.GetFirstVersion(15), recoveryUnixMs
+	f.recoverSegment(0b001, nodeIndexes...)
+	f.waitForRebuild()
+}
+
+func TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty(t *testing.T) {
+	f := newFixture(t)
+	for range 4 {
+		f.AddNode()
+	}
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	o.host.Crash()
+	f.RunFor(quietPeriod)
+	backup := f.disk.Configs[0]
+	f.Nodes[1].Crash()
+	f.Nodes[2].Crash()
+	f.recoverAfterRestore(backup, 1000, 0, 3, 4)
+	for range 4 { // Its versions and its fence are the higher ones.
+		f.Authority.AbandonLearner(f.disk, 0)
+		f.disk.LastGrantNumber++
+	}
+	o = f.coldStart("b")
+	f.write(o, 0, 2)
+	f.write(o, 1, 2)
+	o.host.Crash()
+	f.RunFor(quietPeriod)
+	for _, index := range []int{0, 3, 4} {
+		f.Nodes[index].Crash()
+	}
+
+	f.disk.Configs[0] = backup
+	f.restartNode(1)
+	f.recoverAfterRestore(backup, 2000, 1, 5, 6)
+	o = f.coldStart("c")
+	f.write(o, 2, 3)
+	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
+	for _, index := range []int{0, 3, 4} {
+		f.restartNode(index)
+	}
+	f.RunFor(quietPeriod)
+	f.write(o, 3, 4) // The learner answers with its higher version.
+	f.Nodes[3].ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: f.disk.Tokens[:1]}}})
+	f.waitForRebuild()
+	f.Nodes[1].Crash()
+	require.Equal(t, []value{1, 0, 3, 4}, f.read(o, 0, 4))
+	require.Equal(t, value(1), f.getStored(3, 0))
 }

@@ -58,6 +58,7 @@ func (environment) HasGrantEnded(uint64, uint32) bool      { return false }
 func (environment) IsDiskUnusedSince(uint64, uint32) bool  { return false }
 func (environment) GetSupersededGrant(uint64) uint32       { return 0 }
 func (environment) IsDiskDeleted(uint64) bool              { return false }
+func (environment) IsFeatureEnabled(feature.Feature) bool  { return true }
 func (environment) IsDeletionRestored(uint64) bool         { return false }
 func (environment) WithdrawDeletion(uint64)                {}
 func (environment) IsStoreRebooting(string) bool           { return false }

@@ -120,13 +120,20 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 	if s.image.deletedDisks[config.Disk] {
 		return &nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, IsDiskDeleted: true}
 	}
+	if s.image.replicas[key].config != nil && s.image.replicas[key].config.IsAbandonedBy(&config) {
+		if s.world.countCompleteVoters(key, config, -1) < vdisk.Quorum {
+			s.world.addViolation("%s was told to discard an abandoned recovery of %v, which has no quorum without it", s.Name, key)
+		}
+		delete(s.image.replicas, key)
+		defer s.SendHeartbeat(&nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, ConfigurationVersion: config.Version, Configuration: token})
+	}
 	previous, exists := s.image.replicas[key]
 	joinedVersion := s.getJoinedVersion(config)
 	isNamed := slices.ContainsFunc(append(config.Members[:], config.Learner), func(member vdisk.Member) bool { return member.Node == s.Name })
 	switch dropped := s.image.droppedConfigs[key]; {
-	case !exists && config.Version < dropped.getConfig().Version:
+	case !exists && dropped != nil && dropped.Supersedes(&config):
 		return &nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, ConfigurationVersion: dropped.Version, Configuration: dropped.token}
-	case config.Version < previous.config.getConfig().Version:
+	case exists && previous.config.Supersedes(&config):
 		report := s.buildReport(key)
 		report.Configuration = s.world.getToken(previous.config)
 		return report
@@ -225,10 +232,10 @@ func (w *World) countCompleteVoters(key segmentKey, config vdisk.SegmentConfig, 
 // checkConfiguration checks a new version against the one before it.
 func (w *World) checkConfiguration(key segmentKey, signed *signedConfig) {
 	config, previous := signed.SegmentConfig, w.segments[key].getConfig()
-	if config.Version == previous.Version && config != previous {
+	if config.Version == previous.Version && config.RecoveryUnixMs == previous.RecoveryUnixMs && config != previous {
 		w.addViolation("segment %v has two configurations with version %d: %+v and %+v", key, config.Version, previous, config)
 	}
-	if config.Version <= previous.Version {
+	if !config.Supersedes(&previous) {
 		return
 	}
 	disk := w.getDisk(uint64(key.disk))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -23,6 +24,20 @@ func (id segmentID) getNextGeneration() uint32 {
 		return vdisk.GetGeneration(g.Version) + restoredGenerationStep
 	}
 	return vdisk.GetGeneration(g.Version) + 1
+}
+
+// getNextRecoveryTime returns the RecoveryUnixMs of a recovery of the segment.
+func (m *Manager) getNextRecoveryTime(id segmentID) int64 {
+	previous := id.getGroup().RecoveryUnixMs
+	if id.disk.MayLackRecoveries && m.config.IsFeatureEnabled(feature.RecoveryTimes) {
+		return max(m.config.GetTime().UnixMilli(), previous+1)
+	}
+	return previous
+}
+
+// hasAbandoned reports whether config is of a recovery under lost records that one in the record of d has given up.
+func (d *Disk) hasAbandoned(config *vdisk.SegmentConfig) bool {
+	return d != nil && int(config.Index) < len(d.Segments) && config.IsAbandonedBy(new(d.BuildConfiguration(int(config.Index))))
 }
 
 // applyReportedDirectory follows an admitted Hello. remembered is the earlier position of its incarnation, or nil.

@@ -260,7 +260,7 @@ func isSameMember(a, b *record.Member) bool {
 	return a.GetStore() == b.GetStore() && a.GetIncarnation() == b.GetIncarnation() && a.GetJoinedVersion() == b.GetJoinedVersion()
 }
 
-// setConfiguration replaces the group's record with next, which has a higher version.
+// setConfiguration replaces the group's record with next, which supersedes it.
 func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 	previous, previousReplicas := g.Segment, slices.Clone(g.getMembers())
 	m.addReplacedCounts(g, -1)
@@ -333,8 +333,11 @@ func (m *Manager) applyReport(s *Store, id segmentID, report *nodepb.SegmentRepo
 		return
 	}
 	g := m.splitSegment(id)
-	if len(report.Configuration) > 0 && report.ConfigurationVersion > g.Version {
-		m.adoptConfiguration(g, report.Configuration)
+	// A lower version may be of a later recovery.
+	mayBeLater := report.ConfigurationVersion > g.Version || vdisk.GetGeneration(report.ConfigurationVersion) >= restoredGenerationStep
+	if len(report.Configuration) > 0 && mayBeLater && m.adoptConfiguration(g, report.Configuration) {
+		// Its version means nothing here. It stays a former replica, which is dropped once the group is complete.
+		report = &nodepb.SegmentReport{}
 	}
 	m.queueGroup(g)
 	if !g.hasMember(s) {
@@ -360,10 +363,11 @@ func (m *Manager) applyReport(s *Store, id segmentID, report *nodepb.SegmentRepo
 }
 
 // adoptConfiguration replaces a record that a restore has made stale with a configuration that a store returned.
-func (m *Manager) adoptConfiguration(g *group, token []byte) {
-	config, err := m.verifyToken(token, g.disk.Id, g.index)
-	if err != nil || config.Version <= g.Version {
-		return
+// It reports whether that is of an abandoned recovery instead.
+func (m *Manager) adoptConfiguration(g *group, token []byte) (isAbandoned bool) {
+	config, err := m.verifyUnrecordedToken(token, g.disk.Id, g.index)
+	if err != nil || !config.Supersedes(new(g.disk.BuildConfiguration(int(g.index)))) {
+		return err == nil && g.disk.hasAbandoned(config)
 	}
 	testhook.MarkBranch("controller.adopted_configuration")
 	previousMembers := slices.Clone(g.getMembers())
@@ -374,6 +378,7 @@ func (m *Manager) adoptConfiguration(g *group, token []byte) {
 		}
 	}
 	m.config.EndWrite()
+	return false
 }
 
 // isRecordStale reports whether a connected store has a version that the record lacks.
@@ -450,7 +455,7 @@ func (m *Manager) reconcileFormerReplicas(g *group) {
 	for index := range g.formerReplicas {
 		if former := &g.formerReplicas[index]; former.reportedVersion > g.Version && !former.isQueried {
 			former.isQueried = true
-			m.queueInstallation(former.store, g, false)
+			m.queryConfiguration(former.store, g)
 		}
 	}
 	if !g.isComplete() {
@@ -466,6 +471,16 @@ func (m *Manager) reconcileFormerReplicas(g *group) {
 		}
 		return former.reportedVersion <= g.Version
 	})
+}
+
+// queryConfiguration makes s, which has reported a higher version, return that configuration.
+func (m *Manager) queryConfiguration(s *Store, g *group) {
+	if g.RecoveryUnixMs == 0 || g.isComplete() {
+		m.queueInstallation(s, g, false)
+	} else if s.IsConnected() {
+		// The token would discard an abandoned recovery, which may be the only data that is left.
+		m.requestDescription(s, &nodepb.DescribeSegments{DiskId: g.disk.Id})
+	}
 }
 
 // describeOwnerWait returns "" unless a copy waits for the disk's owner to check a restarted voter.

@@ -26,6 +26,7 @@ import (
 	"drainless/internal/controller/core/cells"
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 )
@@ -52,6 +53,7 @@ type Environment interface {
 	// GetDiskUser returns the host on which the disk's VM runs, or "", and that VM's key.
 	GetDiskUser(diskID uint64) (hostName string, key cells.Key)
 	CountHosts() int
+	IsFeatureEnabled(f feature.Feature) bool
 	// IsDiskDeleted reports whether there is proof that the disk was deleted.
 	IsDiskDeleted(diskID uint64) bool
 	// IsDeletionRestored reports whether that proof is from restored records. WithdrawDeletion makes IsDiskDeleted false then.

@@ -32,7 +32,7 @@ func (m *Manager) advanceMembership(g *group) {
 
 // newSuccessor returns the next version with the same voters and no learner.
 func (g *group) newSuccessor() *record.Segment {
-	return &record.Segment{Version: g.Version + 1, Members: slices.Clone(g.Members), GrownBytes: g.GrownBytes}
+	return &record.Segment{Version: g.Version + 1, Members: slices.Clone(g.Members), GrownBytes: g.GrownBytes, RecoveryUnixMs: g.RecoveryUnixMs}
 }
 
 // newIdenticalSuccessor returns the next version with the same voters and learner.
@@ -206,7 +206,7 @@ func (g *group) chooseAddressChange() *record.Segment {
 // isValidSuccessor reports whether chooseSuccessor can have returned next, in any term.
 func (g *group) isValidSuccessor(next *record.Segment) bool {
 	if next.Version != g.Version+1 || len(next.Members) != vdisk.ReplicaCount || next.LearnerSlot >= vdisk.ReplicaCount ||
-		next.RecoveryGrantNumber != 0 || next.SeedSlots != 0 || next.IsRetiredSource || next.GrownBytes < g.GrownBytes {
+		next.RecoveryGrantNumber != 0 || next.SeedSlots != 0 || next.IsRetiredSource || next.GrownBytes < g.GrownBytes || next.RecoveryUnixMs != g.RecoveryUnixMs {
 		return false
 	}
 	for slot, member := range next.Members {

@@ -173,7 +173,7 @@ func (survey *Survey) RestoreSegments(value *record.Disk) error {
 			latest.Members[slot].Node = member.Node
 		}
 		for _, found := range survey.replicas[index] {
-			if found.config.Version > latest.Version {
+			if found.config.Supersedes(latest) {
 				latest = found.config
 			}
 		}

@@ -121,7 +121,7 @@ func (m *Manager) ApplyRecovery(plan *Recovery, grantNumber uint32) {
 	for _, recovered := range plan.groups {
 		next := &record.Segment{
 			Version: vdisk.GetFirstVersion(recovered.generation), SeedSlots: 1<<recovered.survivorCount - 1, RecoveryGrantNumber: grantNumber,
-			GrownBytes: recovered.disk.RequestedBytes,
+			GrownBytes: recovered.disk.RequestedBytes, RecoveryUnixMs: m.getNextRecoveryTime(recovered.segmentID),
 		}
 		for _, s := range recovered.members {
 			next.Members = append(next.Members, s.newMember(next.Version))

@@ -172,7 +172,7 @@ func (m *Manager) applyDescription(s *Store, report *nodepb.SegmentReport) {
 		return
 	}
 	delete(survey.pending, key)
-	if config, err := m.verifySurveyedToken(survey, report); err == nil {
+	if config, err := m.verifySurveyedToken(survey, report); err == nil && !m.disks[report.DiskId].hasAbandoned(config) {
 		survey.replicas[report.Index] = append(survey.replicas[report.Index], surveyedReplica{
 			SegmentDescription: description, store: s, config: config, token: string(report.Configuration), isEmpty: description.JoinedVersion == 0 && report.LiveBytes == 0,
 			isSettledVoter:      report.IsVoting && report.AcceptedBallot == 0 && report.ConfigurationVersion == config.Version,
@@ -245,10 +245,13 @@ func (survey *Survey) hasVoter(segmentIndex uint32, r *replica) bool {
 func (m *Manager) finishSurveyIfAnswered(requestID uint64) {
 	survey := m.surveys[requestID]
 	d := m.disks[survey.diskID]
-	for key := range survey.pending {
+	for key, isRequired := range survey.pending {
 		hasAnswered := func(r *replica) bool { return survey.hasVoter(key.index, r) }
 		if !survey.endsAtQuorum || d == nil || int(key.index) >= len(d.groups) || d.groups[key.index].countVoters(hasAnswered) < vdisk.Quorum {
 			return
+		}
+		if !isRequired && d.groups[key.index].RecoveryUnixMs != 0 {
+			return // It may have a later recovery under a lower version.
 		}
 	}
 	m.finishSurvey(requestID)
@@ -273,6 +276,12 @@ func (m *Manager) finishSurvey(requestID uint64) {
 	delete(m.surveys, requestID)
 	slices.SortStableFunc(survey.Grants, func(a, b vdisk.Grant) int { return cmp.Compare(b.Number, a.Number) })
 	if d := m.disks[survey.diskID]; d != nil {
+		for index, found := range survey.replicas {
+			// A later answer may have changed the record.
+			if survey.replicas[index] = slices.DeleteFunc(found, func(r surveyedReplica) bool { return d.hasAbandoned(r.config) }); len(survey.replicas[index]) == 0 {
+				delete(survey.replicas, index)
+			}
+		}
 		survey.HasQuorum = d.hasQuorum(survey.hasVoter)
 	}
 	var err error

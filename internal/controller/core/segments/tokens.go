@@ -33,7 +33,7 @@ func (d *Disk) BuildConfiguration(index int) vdisk.SegmentConfig {
 	g, config := d.Segments[index], newConfig(d.Disk)
 	config.Index, config.Version, config.GrownBytes = uint32(index), g.Version, g.GrownBytes
 	config.Learner, config.LearnerSlot = g.Learner.Convert(), uint8(g.LearnerSlot)
-	config.SeedSlots, config.RecoveryGrant = uint8(g.SeedSlots), g.RecoveryGrantNumber
+	config.SeedSlots, config.RecoveryGrant, config.RecoveryUnixMs = uint8(g.SeedSlots), g.RecoveryGrantNumber, g.RecoveryUnixMs
 	for slot, member := range g.Members {
 		config.Members[slot] = member.Convert()
 	}
@@ -110,7 +110,7 @@ func convertToRecordMember(member vdisk.Member) *record.Member {
 func convertToRecord(config *vdisk.SegmentConfig) *record.Segment {
 	value := &record.Segment{
 		Version: config.Version, GrownBytes: config.GrownBytes, Learner: convertToRecordMember(config.Learner), LearnerSlot: uint32(config.LearnerSlot),
-		SeedSlots: uint32(config.SeedSlots), RecoveryGrantNumber: config.RecoveryGrant, IsAdoptedMove: config.IsJoint(),
+		SeedSlots: uint32(config.SeedSlots), RecoveryGrantNumber: config.RecoveryGrant, RecoveryUnixMs: config.RecoveryUnixMs, IsAdoptedMove: config.IsJoint(),
 		Retired: convertToRecordMember(config.Retired), RetiredVersion: config.RetiredVersion, IsRetiredSource: config.RetiredVersion != 0,
 	}
 	for _, member := range config.Members {

@@ -1,0 +1,6 @@
+package feature
+
+import "drainless/internal/rpc/pki"
+
+// RecoveryTimes allows tokens with vdisk.SegmentConfig.RecoveryUnixMs, which a node of release 0.4.0 would refuse.
+var RecoveryTimes = Define("recovery-times", pki.RoleStore, pki.RoleHost)
