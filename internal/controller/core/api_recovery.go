@@ -99,7 +99,8 @@ func (c *Core) adoptDisk(survey *segments.Survey, request *apiv1.AdoptDiskReques
 	if known := c.disks[request.DiskId]; known != nil {
 		return status.Errorf(codes.AlreadyExists, "disk %s has a record, under the name %q", vdisk.ID(known.Id), known.Name)
 	}
-	if err := c.validateNewDiskName(request.Name); err != nil {
+	hasVariables := strings.HasSuffix(request.Name, variablesDiskSuffix)
+	if err := c.validateNewDiskName(request.Name); err != nil && !hasVariables {
 		return err
 	}
 	// Only the first fence marks a clone or an import as incomplete. A disk without a fence has no data, and may be one.
@@ -107,11 +108,19 @@ func (c *Core) adoptDisk(survey *segments.Survey, request *apiv1.AdoptDiskReques
 	if err := survey.RestoreSegments(value); err != nil {
 		return status.Error(codes.NotFound, err.Error())
 	}
-	if err := c.grants.AuthorizeAdoption(value, survey); err != nil {
+	var v *vm
+	err := c.grants.AuthorizeAdoption(value, survey)
+	if err == nil && hasVariables {
+		v, err = c.findVMForVariables(value)
+	}
+	if err != nil {
 		return err
 	}
 	c.withdrawTombstone(value.Id)
 	record.MarkRestored(value) // Only its replicas know its grants.
-	c.indexDisk(c.storage.AddDisk(value))
+	if d := c.indexDisk(c.storage.AddDisk(value)); v != nil {
+		c.attachVariablesDisk(v, d)
+		c.vmQueue.Push(v)
+	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/testing/knownissue"
 )
 
 func TestDiskThatLeavesAfterAFalseConfirmationIsFenced(t *testing.T) {
@@ -140,11 +138,20 @@ func TestBackupOfAnEarlierReleaseFindsTheVariablesDiskAfterAnExport(t *testing.T
 	c.Sleep(10 * time.Second)
 	c.FenceAsOperator(c.GrantDisk("first-0"), 1) // The replicas then forget the grant of the boot.
 	c.Sleep(time.Minute)
-	var violation error
-	if c.StartVM("first", "").Spec.UefiVariablesDisk.GetId() != diskIDs["first"] {
-		violation = errors.New("the VM boots without its latest variables")
-	}
-	knownissue.ExpectFailure(t, "old-backup-lacks-variables-disk", violation)
+	c.RestoreEtcd(c.TakeSnapshot())
+	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "first"})
+	c.Sleep(10 * time.Second)
+	require.Contains(t, c.GetVM("first").Reason, vdisk.ID(diskIDs["first"]).String()+"; run `disk adopt ID first/uefi-variables`")
+	require.NotContains(t, c.GetVM("first").Reason, vdisk.ID(diskIDs["second"]).String())
+
+	require.Equal(t, diskIDs["second"], c.StartVM("second", "").Spec.UefiVariablesDisk.GetId())
+	request := &apiv1.AdoptDiskRequest{DiskId: diskIDs["first"], Name: "second/uefi-variables"}
+	coretest.RequireRefusal(c, (*core.Core).AdoptDisk, request, codes.FailedPrecondition, "has a disk of UEFI variables already")
+	request.Name = "third/uefi-variables"
+	coretest.RequireRefusal(c, (*core.Core).AdoptDisk, request, codes.NotFound, "third")
+	request.Name = "first/uefi-variables"
+	coretest.MustCall(c, (*core.Core).AdoptDisk, request)
+	require.Equal(t, diskIDs["first"], c.WaitForVMState("first", coretest.StateRunning).Spec.UefiVariablesDisk.GetId())
 }
 
 func TestStartAfterARestoreEndsACopyThatHasLostItsSecondDisk(t *testing.T) {
@@ -169,23 +176,37 @@ func TestStartAfterARestoreEndsACopyThatHasLostItsSecondDisk(t *testing.T) {
 }
 
 func TestBackupOfAnEarlierReleaseBootsNoSecondCopyBesideAHostThatItLacks(t *testing.T) {
-	c := newClusterWithSpareDisk(t)
-	c.StopAndWait("vm")
-	backup := c.TakeSnapshot()
-	delete(backup, (&record.Feature{Name: feature.Records5.Name}).GetKey())
-	delete(backup, (&record.Host{Name: "host-1"}).GetKey())
-	_, err := attachSpareDisk(c)
-	require.NoError(t, err)
-	coretest.RestartWithEditedRecords(c, func(v *record.Vm) { v.Spec.Disks = v.Spec.Disks[1:] })
-	vmID := c.StartVM("vm", "host-1").Spec.Id
-	c.Hosts[1].MayBeSuperseded = true // This test reports the second copy itself.
-	c.SetReachable(c.Hosts[1], false)
-	c.RestoreEtcd(backup)
-	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
-	c.Sleep(20 * time.Second)
-	var violation error
-	if len(c.World.ListRunningHosts(vmID)) > 1 {
-		violation = errors.New("the VM runs twice")
+	for _, isDiskRecorded := range []bool{false, true} {
+		for confirmationCount := range 2 {
+			c := newClusterWithSpareDisk(t)
+			c.StopAndWait("vm")
+			backup := c.TakeSnapshot()
+			delete(backup, (&record.Feature{Name: feature.Records5.Name}).GetKey())
+			delete(backup, (&record.Host{Name: "host-1"}).GetKey())
+			if !isDiskRecorded {
+				delete(backup, (&record.Disk{Name: "spare"}).GetKey())
+			}
+			_, err := attachSpareDisk(c)
+			require.NoError(t, err)
+			coretest.RestartWithEditedRecords(c, func(v *record.Vm) { v.Spec.Disks = v.Spec.Disks[1:] })
+			started := c.StartVM("vm", "host-1")
+			c.SetReachable(c.Hosts[1], false)
+			c.RestoreEtcd(backup)
+			for range confirmationCount {
+				c.Sleep(20 * time.Second)
+				c.RestoreEtcd(c.TakeSnapshot())
+			}
+			coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+			for range 2 {
+				c.Sleep(20 * time.Second)
+				c.RequireRunningHosts(started, "host-1")
+				require.Contains(t, c.GetVM("vm").Reason, "host confirm-down host-1")
+				c.RestartController(0)
+			}
+			c.Hosts[1].PowerOff()
+			coretest.MustCall(c, (*core.Core).ConfirmHostDown, &apiv1.ConfirmHostDownRequest{Name: "host-1"})
+			c.WaitForVMState("vm", coretest.StateRunning)
+			require.False(t, coretest.ListRecords[*record.Vm](c)[0].MayLackDisks)
+		}
 	}
-	knownissue.ExpectFailure(t, "old-backup-lacks-first-disk", violation)
 }

@@ -27,7 +27,7 @@ func (e grantsEnvironment) AreAllVMsKnown() bool {
 
 func (e grantsEnvironment) FindUnreportedHost(firstName string) (name string) {
 	e.c.hostsByName.Ascend(firstName, func(_ string, h *host) bool {
-		if h.GetConnectTime().IsZero() && !h.IsConfirmedDown {
+		if h.isUnreported() {
 			name = h.Name
 		}
 		return name == ""

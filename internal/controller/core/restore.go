@@ -25,8 +25,8 @@ type restoreState struct {
 	unknownVMsByDisk map[uint64][]uint64
 	// shownCopies has the latest of each VM and host. listShownDisks ignores those that have ended.
 	shownCopies map[copyKey]*shownCopy
-	// variablesSearch is nil until a start needs it.
-	variablesSearch *variablesSearch
+	// fleetSurvey is nil until a start needs it.
+	fleetSurvey *fleetSurvey
 	// termError is set once a node has followed a later leader.
 	termError error
 }
@@ -60,11 +60,24 @@ func (c *Core) waitForMigrationGrant(v *vm) bool {
 // waitForUnreportedHosts precedes the grant of a cold start, and reports whether that must wait. Release 0.4.0
 // could replace a VM's first disk, so under its backups the replicas of that disk may not know the VM's host.
 func (c *Core) waitForUnreportedHosts(v *vm) bool {
-	if c.grants.GetUnreportedHost() == "" || !v.grants.IsStale() || c.Features.WasEnabledInBackup(feature.Records5) || len(v.disks) == 0 || !v.disks[0].MayLackRecoveries {
+	// A confirmation by a leader of that release does not set MayLackDisks.
+	isUnmarked := v.grants.IsStale() && !c.Features.WasEnabledInBackup(feature.Records5) && len(v.disks) > 0 && v.disks[0].MayLackRecoveries
+	if !v.grants.MayLackDisks() && !isUnmarked {
 		return false
 	}
-	reason, remedy := c.explainStaleness(v)
-	v.wait = lifecycle.NewWait(lifecycle.WaitForHost, reason+" on another first disk, since they are from an earlier release; "+remedy)
+	hostName, waitReason := c.grants.GetUnreportedHost(), ""
+	if hostName == "" {
+		hostName, waitReason = c.findUnreportedHolder()
+	}
+	switch {
+	case waitReason != "":
+		v.wait = lifecycle.NewWait(lifecycle.WaitForDisks, waitReason)
+	case hostName != "":
+		v.wait = lifecycle.NewWait(lifecycle.WaitForHost, fmt.Sprintf(
+			"the records were restored from an earlier release, and %s has not reported since and might run the VM on another first disk; %s", hostName, machine.DescribeRemedy(hostName)))
+	default:
+		return false
+	}
 	c.schedulePoll(v, blockedStartInterval)
 	return true
 }

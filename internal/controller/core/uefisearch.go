@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
-	"drainless/internal/platform/sliceset"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
@@ -16,90 +16,104 @@ import (
 // Release 0.4.0 gave a disk of UEFI variables a random id. Records from before its creation find it as the
 // orphan of that size whose replicas know a grant of the same attempt as those of the VM's first disk.
 
-// maxOrphanSurveyCount bounds the open surveys of a variablesSearch.
-const maxOrphanSurveyCount = 64
+// maxListedOrphanCount bounds the ids in the reason of a VM.
+const maxListedOrphanCount = 8
 
-// variablesSearch surveys each orphan once in a term, and only if a start needs that.
-type variablesSearch struct {
-	// orphanCount is the result of CountOrphanIDs when queuedIDs was last filled.
-	orphanCount int
-	isQueued    map[uint64]bool
-	queuedIDs   []uint64
-	openCount   int
-	// diskIDsByAttempt has the orphans with apiv1.UEFIVariablesDiskBytes.
-	diskIDsByAttempt map[uint64][]uint64
-	// attemptsByVM has the attempts that the first disk of a VM knows. A nil entry awaits its survey.
-	attemptsByVM map[uint64]*[]uint64
+// diskAttempts is what the replicas of a disk know of its users.
+type diskAttempts struct {
+	diskID     uint64
+	attemptIDs []uint64
+	// hasLatestBoot is false if an operator's fence has made them forget that grant, or they report no attempts.
+	hasLatestBoot bool
 }
 
-// indexOrphans reports whether diskIDsByAttempt is complete.
-func (s *variablesSearch) indexOrphans(storage *segments.Manager) bool {
-	if count := storage.CountOrphanIDs(); count != s.orphanCount {
-		s.orphanCount = count
-		for _, diskID := range storage.ListOrphanIDs() {
-			if !s.isQueued[diskID] {
-				s.isQueued[diskID], s.queuedIDs = true, append(s.queuedIDs, diskID)
-			}
+func newDiskAttempts(diskID uint64, survey *segments.Survey) diskAttempts {
+	attemptIDs := survey.ListAttemptIDs()
+	return diskAttempts{diskID, attemptIDs, survey.HasHostGrant && len(attemptIDs) > 0}
+}
+
+// variablesIndex has the results of a fleetSurvey for the first disks of VMs without a disk of variables, and for the orphans of that size.
+type variablesIndex struct {
+	firstDisks         map[uint64]diskAttempts
+	isFirstDiskAttempt map[uint64]bool
+	orphans            []diskAttempts
+}
+
+func newVariablesIndex() variablesIndex {
+	return variablesIndex{firstDisks: map[uint64]diskAttempts{}, isFirstDiskAttempt: map[uint64]bool{}}
+}
+
+func (x *variablesIndex) addFirstDisk(diskID uint64, survey *segments.Survey) {
+	x.firstDisks[diskID] = newDiskAttempts(diskID, survey)
+	for _, attemptID := range x.firstDisks[diskID].attemptIDs {
+		x.isFirstDiskAttempt[attemptID] = true
+	}
+}
+
+func (x *variablesIndex) addOrphan(diskID uint64, survey *segments.Survey) {
+	if survey.Fence != 0 {
+		x.orphans = append(x.orphans, newDiskAttempts(diskID, survey))
+	}
+}
+
+// listOrphans returns those that a copy has used with a first disk, and those of which that is unknown.
+func (x *variablesIndex) listOrphans(firstDiskID uint64) (sharedIDs, possibleIDs []uint64) {
+	first := x.firstDisks[firstDiskID]
+	for _, orphan := range x.orphans {
+		switch {
+		case slices.ContainsFunc(orphan.attemptIDs, func(id uint64) bool { return slices.Contains(first.attemptIDs, id) }):
+			sharedIDs = append(sharedIDs, orphan.diskID)
+		case slices.ContainsFunc(orphan.attemptIDs, func(id uint64) bool { return x.isFirstDiskAttempt[id] }):
+		case !first.hasLatestBoot || !orphan.hasLatestBoot:
+			possibleIDs = append(possibleIDs, orphan.diskID)
 		}
 	}
-	for range min(len(s.queuedIDs), maxOrphanSurveyCount-s.openCount) {
-		diskID := s.queuedIDs[0]
-		s.queuedIDs, s.openCount = s.queuedIDs[1:], s.openCount+1
-		storage.StartSurvey(diskID, func(survey *segments.Survey, err error) {
-			value := &record.Disk{}
-			if s.openCount--; err != nil {
-				s.queuedIDs = append(s.queuedIDs, diskID)
-			} else if survey.RestoreSegments(value) == nil && value.SizeBytes == apiv1.UEFIVariablesDiskBytes {
-				for _, attemptID := range survey.ListAttemptIDs() {
-					s.diskIDsByAttempt[attemptID] = append(s.diskIDsByAttempt[attemptID], diskID)
-				}
-			}
-		})
-	}
-	return len(s.queuedIDs)+s.openCount == 0
+	return sharedIDs, possibleIDs
+}
+
+func (c *Core) isFirstDiskWithoutVariables(d *disk) bool {
+	return d.vm != nil && d.vm.disks[0] == d && c.lacksVariablesDisk(d.vm.Spec)
 }
 
 // searchVariablesDisk requires mayHaveLostVariablesDisk. It returns the id of that orphan or zero, or why the start must wait.
 func (c *Core) searchVariablesDisk(v *vm) (diskID uint64, waitReason string) {
-	if c.Features.WasEnabledInBackup(feature.Records5) {
+	if !v.MayLackDisks && c.Features.WasEnabledInBackup(feature.Records5) {
 		return 0, ""
 	}
-	if c.variablesSearch == nil {
-		c.variablesSearch = &variablesSearch{isQueued: map[uint64]bool{}, diskIDsByAttempt: map[uint64][]uint64{}, attemptsByVM: map[uint64]*[]uint64{}}
+	if waitReason = c.advanceFleetSurvey(); waitReason != "" {
+		return 0, waitReason
 	}
-	s, vmID := c.variablesSearch, v.Spec.Id
-	if !s.indexOrphans(c.storage) {
-		return 0, variablesSurveyReason
-	}
-	if len(s.diskIDsByAttempt) == 0 {
-		return 0, ""
-	}
-	if _, isStarted := s.attemptsByVM[vmID]; !isStarted {
-		s.attemptsByVM[vmID] = nil
-		c.storage.StartSurvey(v.disks[0].Id, func(survey *segments.Survey, err error) {
-			if s.attemptsByVM[vmID] = new(survey.ListAttemptIDs()); err != nil || !survey.HasQuorum {
-				delete(s.attemptsByVM, vmID)
-			}
-		})
-	}
-	if s.attemptsByVM[vmID] == nil {
-		return 0, variablesSurveyReason
-	}
-	var diskIDs []uint64
-	for _, attemptID := range *s.attemptsByVM[vmID] {
-		for _, id := range s.diskIDsByAttempt[attemptID] {
-			diskIDs = sliceset.Add(diskIDs, id)
-		}
-	}
-	switch diskIDs = slices.DeleteFunc(diskIDs, func(id uint64) bool { return c.disks[id] != nil || c.hasTombstone(id) }); len(diskIDs) {
-	case 0:
-		return 0, ""
-	case 1:
+	hasRecord := func(id uint64) bool { return c.disks[id] != nil || c.hasTombstone(id) }
+	sharedIDs, possibleIDs := c.fleetSurvey.variables.listOrphans(v.disks[0].Id)
+	diskIDs := slices.DeleteFunc(sharedIDs, hasRecord)
+	if len(diskIDs) == 1 {
 		return diskIDs[0], ""
+	} else if len(diskIDs) == 0 {
+		diskIDs = slices.DeleteFunc(possibleIDs, hasRecord)
+	}
+	if len(diskIDs) == 0 {
+		return 0, ""
 	}
 	var formattedIDs []string
-	for _, id := range diskIDs {
+	for _, id := range diskIDs[:min(len(diskIDs), maxListedOrphanCount)] {
 		formattedIDs = append(formattedIDs, vdisk.ID(id).String())
 	}
-	return 0, fmt.Sprintf("the records were restored, and any of the orphans %s may have the VM's UEFI variables; run `disk adopt` for each that has other data", strings.Join(formattedIDs, ", "))
+	return 0, fmt.Sprintf("the records were restored, and %d orphans may have the VM's UEFI variables, such as %s; run `disk adopt ID %s` for the one that has, or adopt each under another name",
+		len(diskIDs), strings.Join(formattedIDs, ", "), v.Spec.Name+variablesDiskSuffix)
+}
+
+// findVMForVariables returns the VM for which an operator adopts value, whose name has variablesDiskSuffix.
+func (c *Core) findVMForVariables(value *record.Disk) (*vm, error) {
+	v, err := apicall.FindByName(&c.vmsByName, "VM", strings.TrimSuffix(value.Name, variablesDiskSuffix))
+	switch {
+	case err != nil:
+		return nil, err
+	case !c.lacksVariablesDisk(v.Spec):
+		return nil, apicall.NewStateError("VM %q has no UEFI, or has a disk of UEFI variables already", v.Spec.Name)
+	case v.mayRun() || v.Start.GetTarget() != nil:
+		return nil, apicall.NewStateError("VM %q may run; stop it first", v.Spec.Name)
+	case value.SizeBytes != apiv1.UEFIVariablesDiskBytes:
+		return nil, apicall.NewStateError("disk %s has %d bytes, expected %d for UEFI variables", vdisk.ID(value.Id), value.SizeBytes, apiv1.UEFIVariablesDiskBytes)
+	}
+	return v, nil
 }

@@ -17,7 +17,7 @@ func (t *Term) GetLineage() *record.Lineage { return t.lineage }
 // markAcceptedRecords applies the lineage's TakeMarks to records, to Index and to etcd. After an error, the next term repeats that.
 func (t *Term) markAcceptedRecords(ctx context.Context, records []record.Record) error {
 	marked := proto.CloneOf(t.lineage)
-	mark := marked.TakeMarks()
+	mark := marked.TakeMarks(records)
 	if mark == nil {
 		return nil
 	}

@@ -2,8 +2,10 @@ package record
 
 import (
 	"cmp"
+	"slices"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -52,6 +54,17 @@ func MarkRestored(value Record) bool {
 	return true
 }
 
+// NewRestoreMarker returns MarkRestored with the marks that depend on the features among records.
+func NewRestoreMarker(records []Record) func(Record) bool {
+	hasRecords5 := slices.ContainsFunc(Select[*Feature](records), func(f *Feature) bool { return f.Name == feature.Records5.Name })
+	return func(value Record) bool {
+		if vm, isVM := value.(*Vm); isVM && !hasRecords5 {
+			vm.MayLackDisks = true
+		}
+		return MarkRestored(value)
+	}
+}
+
 // AllowAutomaticStart follows the proof that the latest confirmation gave up no write. It reports whether it has changed value.
 func AllowAutomaticStart(value Record) bool {
 	vm, _ := value.(*Vm)
@@ -63,9 +76,9 @@ func AllowAutomaticStart(value Record) bool {
 }
 
 // TakeMarks returns the function that a term must apply to every record before it commits l, or nil. It removes that need from l.
-func (l *Lineage) TakeMarks() (mark func(Record) bool) {
+func (l *Lineage) TakeMarks(records []Record) (mark func(Record) bool) {
 	if l.NeedsRestoreMarks {
-		mark = MarkRestored
+		mark = NewRestoreMarker(records)
 	} else if l.NeedsStartPermits {
 		mark = AllowAutomaticStart
 	}

@@ -187,6 +187,9 @@ type Vm struct {
 	NeedsManualStart bool `protobuf:"varint,40,opt,name=needs_manual_start,json=needsManualStart,proto3" json:"needs_manual_start,omitempty"`
 	// The only cause of needs_manual_start is that the latest confirmation may have accepted outdated records.
 	IsManualStartProvisional bool `protobuf:"varint,210,opt,name=is_manual_start_provisional,json=isManualStartProvisional,proto3" json:"is_manual_start_provisional,omitempty"`
+	// It was restored from records of release 0.4.0 or earlier, and has neither got a boot nor been
+	// reported running since. That release may have replaced its first disk, or created one for UEFI variables.
+	MayLackDisks bool `protobuf:"varint,211,opt,name=may_lack_disks,json=mayLackDisks,proto3" json:"may_lack_disks,omitempty"`
 	// The latest consecutive grants of attempts after which the source kept the VM. No copy runs under one.
 	FailedGrants *GrantRange `protobuf:"bytes,41,opt,name=failed_grants,json=failedGrants,proto3" json:"failed_grants,omitempty"`
 	// As in CopyReport, until a copy has stored them on spec.uefi_variables_disk.
@@ -430,6 +433,13 @@ func (x *Vm) GetNeedsManualStart() bool {
 func (x *Vm) GetIsManualStartProvisional() bool {
 	if x != nil {
 		return x.IsManualStartProvisional
+	}
+	return false
+}
+
+func (x *Vm) GetMayLackDisks() bool {
+	if x != nil {
+		return x.MayLackDisks
 	}
 	return false
 }
@@ -1146,7 +1156,7 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xea\x0f\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x91\x10\n" +
 	"\x02Vm\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.drainless.v1.VmSpecR\x04spec\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x02 \x01(\x03R\fcreateUnixNs\x12<\n" +
@@ -1177,7 +1187,8 @@ const file_internal_controller_record_vm_proto_rawDesc = "" +
 	"\rwas_throttled\x18z \x01(\bR\fwasThrottled\x12<\n" +
 	"\tstaleness\x18\x12 \x01(\x0e2\x1e.drainless.record.v1.StalenessR\tstaleness\x12,\n" +
 	"\x12needs_manual_start\x18( \x01(\bR\x10needsManualStart\x12>\n" +
-	"\x1bis_manual_start_provisional\x18\xd2\x01 \x01(\bR\x18isManualStartProvisional\x12D\n" +
+	"\x1bis_manual_start_provisional\x18\xd2\x01 \x01(\bR\x18isManualStartProvisional\x12%\n" +
+	"\x0emay_lack_disks\x18\xd3\x01 \x01(\bR\fmayLackDisks\x12D\n" +
 	"\rfailed_grants\x18) \x01(\v2\x1f.drainless.record.v1.GrantRangeR\ffailedGrants\x12%\n" +
 	"\x0euefi_variables\x18\x1e \x01(\fR\ruefiVariables\x12=\n" +
 	"\x1bvariables_disk_grant_number\x18\x1f \x01(\rR\x18variablesDiskGrantNumber\x12:\n" +

@@ -60,13 +60,15 @@ func (c *controller) startLineage() (records []record.Record) {
 	if lineage.NeedsRestoreMarks {
 		c.releasedBatchID = 0
 	}
-	mark := lineage.TakeMarks()
 	for _, key := range slices.Sorted(maps.Keys(c.etcd.records)) {
 		value, err := record.Decode(key, c.etcd.records[key])
-		if !c.checkError("decode a record of the controller", err) {
-			continue
+		if c.checkError("decode a record of the controller", err) {
+			records = append(records, value)
 		}
-		if records = append(records, value); mark != nil && mark(value) {
+	}
+	mark := lineage.TakeMarks(records)
+	for _, value := range records {
+		if mark != nil && mark(value) {
 			c.etcd.applyChanges(record.Encode(value))
 		}
 	}

@@ -34,9 +34,10 @@ func (c *Cluster) EditRecords(edit func(record.Record)) map[string][]byte {
 	return edited
 }
 
-// TakeMarkedBackup returns the committed records after record.MarkRestored.
+// TakeMarkedBackup returns the committed records after record.NewRestoreMarker.
 func (c *Cluster) TakeMarkedBackup() map[string][]byte {
-	return c.EditRecords(func(value record.Record) { record.MarkRestored(value) })
+	mark := record.NewRestoreMarker(c.DecodeRecords())
+	return c.EditRecords(func(value record.Record) { mark(value) })
 }
 
 // TakeSnapshot returns the committed records unchanged.

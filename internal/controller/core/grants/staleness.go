@@ -42,6 +42,9 @@ func (s *Set) IsStale() bool {
 // NeedsManualStart reports whether the VM may have been stopped or deleted under records that are lost.
 func (s *Set) NeedsManualStart() bool { return s.record.NeedsManualStart && !s.isConfirmationPending() }
 
+// MayLackDisks is record.Vm.MayLackDisks, unless the owner has reported the VM running.
+func (s *Set) MayLackDisks() bool { return s.record.MayLackDisks && !s.isConfirmationPending() }
+
 // IsOwnerSuperseded reports whether the replicas have shown a fence above the grant of the active copy.
 func (s *Set) IsOwnerSuperseded() bool {
 	return s.record.IsActive && ownership.IsStopped(s.record, s.record.Owner)
@@ -52,7 +55,7 @@ func (s *Set) AllowStart() { writes.Set(s.config.Writes, s.record, &s.record.Nee
 
 // ConfirmRunning follows the owner's report that the VM runs. The writes of vmCount VMs are spread out, since all at once would delay all others.
 func (s *Set) ConfirmRunning(vmCount int) {
-	if s.IsOwnerSuperseded() || !s.IsStale() && !s.NeedsManualStart() {
+	if s.IsOwnerSuperseded() || !s.IsStale() && !s.NeedsManualStart() && !s.MayLackDisks() {
 		return
 	}
 	s.confirmationTime = s.config.Clock.Now().Add(time.Duration(1+s.record.Spec.Id%uint64(vmCount)) * confirmationInterval)
@@ -69,7 +72,7 @@ func (s *Set) savePendingConfirmation() {
 	}
 	s.confirmationTime = time.Time{}
 	edited := s.editRecord()
-	edited.Staleness, edited.NeedsManualStart = record.Staleness_STALENESS_UNSPECIFIED, false
+	edited.Staleness, edited.NeedsManualStart, edited.MayLackDisks = record.Staleness_STALENESS_UNSPECIFIED, false, false
 	for _, l := range s.ledgers {
 		if l.disk.IsRestored {
 			l.editRecord().IsRestored = false

@@ -47,18 +47,26 @@ func (m *Manager) claimOrphans(d *Disk) {
 // FindOrphanDisk reports whether a connected store has a replica of a disk without a record.
 // If none has, it returns two absent stores that may be a quorum of that disk, or nil.
 func (m *Manager) FindOrphanDisk(diskID uint64) (exists bool, absentNames []string) {
-	for _, s := range m.stores.Values() {
-		if len(s.orphans[diskID]) > 0 {
-			return true, nil
-		}
-		if !s.IsConnected() && !s.IsRemoved && !s.IsConfirmedDown {
-			absentNames = append(absentNames, s.Name)
-		}
+	if slices.ContainsFunc(m.stores.Values(), func(s *Store) bool { return len(s.orphans[diskID]) > 0 }) {
+		return true, nil
 	}
-	if len(absentNames) < vdisk.Quorum {
-		return false, nil
+	return false, m.FindAbsentQuorum()
+}
+
+// FindAbsentQuorum returns two disconnected stores that no operator has given up, or nil.
+func (m *Manager) FindAbsentQuorum() (names []string) {
+	if m.stores.Len()-m.counts.ConnectedStores >= vdisk.Quorum {
+		m.stores.Scan(func(name string, s *Store) bool {
+			if s.isUnconfirmedAbsence() {
+				names = append(names, name)
+			}
+			return len(names) < vdisk.Quorum
+		})
 	}
-	return false, absentNames[:vdisk.Quorum]
+	if len(names) < vdisk.Quorum {
+		return nil
+	}
+	return names
 }
 
 // CountOrphanIDs returns the number of disks without a record that a store has reported in this term.
