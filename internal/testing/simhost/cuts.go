@@ -140,3 +140,6 @@ func (s *Store) buildSnapshotReport(segment segmentKey) *nodepb.SnapshotReport {
 
 // DropCuts removes the cuts of a disk from every replica, as a new generation does.
 func (w *World) DropCuts(diskID uint64) { w.cuts[diskID] = nil }
+
+// HasManifests reports whether the node has saved the manifest of any snapshot.
+func (s *Store) HasManifests() bool { return len(s.snapshots.manifests) > 0 }

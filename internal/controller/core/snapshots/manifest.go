@@ -30,6 +30,10 @@ func (m *Manager) publishManifest(s *snapshot) {
 		return
 	}
 	writes.Edit(m.config.Writes, s.Snapshot).AwaitsManifest = true
+	m.sendManifest(s)
+}
+
+func (m *Manager) sendManifest(s *snapshot) {
 	manifests := []*nodepb.SnapshotManifest{buildManifest(s)}
 	for _, saved := range s.Disks {
 		names, _ := m.listFirstReplicas(saved.Id, s.CutId)
@@ -39,10 +43,11 @@ func (m *Manager) publishManifest(s *snapshot) {
 	}
 }
 
-// listFirstReplicas returns the nodes that report the cut in the disk's first segment, and those of them that have synced its manifest. Both are sorted.
+// listFirstReplicas returns the members that report the cut in the disk's first segment, and those of them that have synced its manifest. Both are sorted.
 func (m *Manager) listFirstReplicas(diskID, cutID uint64) (names, manifestHolders []string) {
+	d := m.config.GetDisk(diskID)
 	for report := range m.iterateReports(diskID) {
-		if report.index != 0 {
+		if report.index != 0 || !isFromMember(d, report) {
 			continue
 		}
 		if space, isListed := report.findCut(cutID); isListed {
@@ -130,7 +135,11 @@ func (m *Manager) adoptManifests(report *nodepb.SnapshotReport) {
 		}
 		m.unindexSnapshot(unknown)
 		m.config.Writes.Create(value)
-		m.addSnapshot(&snapshot{Snapshot: value})
+		adopted := &snapshot{Snapshot: value}
+		m.addSnapshot(adopted)
+		if m.config.IsFeatureEnabled(feature.SnapshotManifests) {
+			m.sendManifest(adopted) // A replica that lacks it may send no further report.
+		}
 		m.config.Writes.Flush()
 	}
 }

@@ -281,3 +281,61 @@ func TestGrantsWaitForAGrowthThatRestoredRecordsLack(t *testing.T) {
 	c.WaitUntil("the VM runs", func() bool { return len(c.World.ListRunningHosts(vmID)) > 0 })
 	require.EqualValues(t, grownBytes, c.Hosts[0].GetAssignment(vmID).Spec.Disks[0].SizeBytes)
 }
+
+func TestFormerReplicasDoNotShowADeletedSnapshotAsReady(t *testing.T) {
+	for _, areFormerReplicasFirst := range []bool{false, true} {
+		c, _ := newClusterWithBackup(t)
+		takeDailySnapshot(c)
+		backup, formerStores := c.TakeSnapshot(), c.Stores[:2]
+		c.AddStores(2)
+		for _, s := range formerStores {
+			s.Kill()
+			c.Sleep(2 * coretest.StoreDeadAfter)
+			c.WaitForRedundancy()
+		}
+		deleteSnapshot(c, "daily")
+		c.Sleep(time.Second)
+		c.SwitchStores(c.Stores, nil)
+		c.RestoreEtcd(backup)
+		// Two current members are a quorum, and do not make the former ones drop their replicas.
+		first, second := c.Stores[2:4], formerStores
+		if areFormerReplicasFirst {
+			first, second = second, first
+		}
+		for _, stores := range [][]*simhost.Store{first, second} {
+			c.SwitchStores(nil, stores)
+			c.Sleep(2 * time.Second)
+		}
+		_, err := requestSnapshotGrant(c, "daily", "vm-0")
+		require.ErrorContains(t, err, "may have been deleted")
+	}
+}
+
+func TestDiskOfALaterSnapshotIsNotCalledDeletedWhileItsStoresAreLate(t *testing.T) {
+	c, backup := newClusterWithBackup(t)
+	c.AddStores(3)
+	spec := coretest.NewSpec("later")
+	spec.Disks = append(spec.Disks, &apiv1.DiskSpec{SizeBytes: coretest.Mebibyte})
+	coretest.MustCall(c, (*core.Core).CreateVM, &apiv1.CreateVmRequest{Spec: spec, Wait: true})
+	c.WaitForRedundancy()
+	coretest.MustCall(c, createSnapshot, &apiv1.CreateSnapshotRequest{Name: "daily", VmName: "later"})
+	c.StopAndWait("later")
+	firstDisk, lateNames := c.GetDisk("later-0"), c.GetDisk("later-1").Stores
+	restoreAndSettle(c, backup)
+	coretest.MustCall(c, (*core.Core).AdoptDisk, &apiv1.AdoptDiskRequest{DiskId: firstDisk.Id, Name: firstDisk.Name})
+	c.SwitchStores(slices.DeleteFunc(slices.Clone(c.Stores), func(s *simhost.Store) bool { return !slices.Contains(lateNames, s.Name) }), nil)
+	c.Sleep(time.Second)
+	require.Contains(t, listSnapshots(c)[0].Problem, "start its store nodes")
+}
+
+func TestAdoptionOfASnapshotGivesEachReplicaItsManifest(t *testing.T) {
+	c, backup := newClusterWithBackup(t)
+	c.Stores[0].IgnoresManifests = true
+	takeDailySnapshot(c)
+	c.Term, c.Stores[0].IgnoresManifests = nil, false
+	c.SwitchStores(c.Stores[1:], nil)
+	restoreAndSettle(c, backup)
+	c.Stores[1].Start()
+	c.Sleep(10 * time.Second)
+	require.True(t, c.Stores[0].HasManifests())
+}

@@ -124,14 +124,15 @@ func TestCloneFailsIfAnImportTakesItsDiskWhileNoWorkerIsConnected(t *testing.T) 
 	require.Contains(t, getClone(c).Problem, "has taken over the disk")
 }
 
-func TestRestoredSnapshotIsTrustedOnceAQuorumHasReportedIt(t *testing.T) {
+func TestRestoredSnapshotIsReadyWithAQuorumAndTrustedWithAllVoters(t *testing.T) {
 	c := newClusterWithSnapshot(t)
 	c.SwitchStores(c.Stores, nil)
 	c.RestoreEtcd(c.TakeSnapshot())
-	for _, s := range c.Stores[:2] {
+	for index, s := range c.Stores {
 		require.True(t, coretest.ListRecords[*record.Snapshot](c)[0].IsRestored)
 		s.Start()
 		c.Sleep(3 * time.Second)
+		require.Equal(t, index > 0, listSnapshots(c)[0].State == apiv1.SnapshotState_SNAPSHOT_STATE_READY)
 	}
 	require.False(t, coretest.ListRecords[*record.Snapshot](c)[0].IsRestored)
 }

@@ -151,7 +151,7 @@ func (m *Manager) reconcileReport(s *storeSession, report *nodepb.SnapshotReport
 		if m.tombstones.Get(listed.Id) != nil {
 			deletedIDs = append(deletedIDs, listed.Id)
 		} else if known := m.byCutID[listed.Id]; known != nil && known.IsRestored && known.IsReady {
-			writes.Set(m.config.Writes, known.Snapshot, &known.IsRestored, m.mayBeDeleted(known))
+			writes.Set(m.config.Writes, known.Snapshot, &known.IsRestored, !m.isFullyReported(known))
 		} else if m.isCutReported(diskID, listed.Id) { // A later report of the heartbeat may lack it.
 			m.addUnknownCut(listed.Id, diskID)
 		}

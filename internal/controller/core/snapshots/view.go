@@ -7,6 +7,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
+	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/vdisk"
 )
@@ -55,6 +56,23 @@ func (m *Manager) mayDiskPartBeDeleted(s *snapshot, saved *record.SnapshotDisk) 
 	return replicaCount < vdisk.Quorum
 }
 
+// isFullyReported reports whether all voters of every segment list s. Two may be former ones that the records have yet to replace.
+func (m *Manager) isFullyReported(s *snapshot) bool {
+	return !m.mayBeDeleted(s) && !slices.ContainsFunc(s.Disks, func(saved *record.SnapshotDisk) bool {
+		_, replicaCount := m.sumReports(saved.Id, s.CutId)
+		return replicaCount < vdisk.ReplicaCount
+	})
+}
+
+// isFromMember reports whether report is not that of a former replica, which misses deletions. d may be nil.
+func isFromMember(d *segments.Disk, report replicaReport) bool {
+	if d == nil || int(report.index) >= len(d.Segments) {
+		return d == nil
+	}
+	config, name := d.Segments[report.index], report.session.name
+	return config.Learner.GetStore() == name || slices.ContainsFunc(config.Members, func(member *record.Member) bool { return member.GetStore() == name })
+}
+
 // mayBeDeleted is mayDiskPartBeDeleted for any disk of s.
 func (m *Manager) mayBeDeleted(s *snapshot) bool {
 	return slices.ContainsFunc(s.Disks, func(saved *record.SnapshotDisk) bool { return m.mayDiskPartBeDeleted(s, saved) })
@@ -86,7 +104,7 @@ func (m *Manager) buildView(s *snapshot) *apiv1.Snapshot {
 	return view
 }
 
-// sumReports returns the space that a cut holds on one replica of each segment, and the fewest replicas that report it.
+// sumReports returns the space that a cut holds on one replica of each segment, and the fewest members that report it.
 func (m *Manager) sumReports(diskID, cutID uint64) (heldBytes uint64, replicaCount uint32) {
 	d := m.config.GetDisk(diskID)
 	if d == nil {
@@ -95,7 +113,7 @@ func (m *Manager) sumReports(diskID, cutID uint64) (heldBytes uint64, replicaCou
 	var segmentBytes [vdisk.MaxSegmentCount]uint64
 	var counts [vdisk.MaxSegmentCount]uint32
 	for report := range m.iterateReports(diskID) {
-		if space, isListed := report.findCut(cutID); isListed {
+		if space, isListed := report.findCut(cutID); isListed && isFromMember(d, report) {
 			counts[report.index]++
 			segmentBytes[report.index] = max(segmentBytes[report.index], space.exclusiveBytes)
 		}
@@ -111,6 +129,8 @@ func (m *Manager) explainDamage(saved *record.SnapshotDisk) string {
 	switch d := m.config.GetDisk(saved.Id); {
 	case d == nil && m.reports[saved.Id].countReplicas(m.sessions) > 0 && !m.config.IsDiskDeleted(saved.Id):
 		return fmt.Sprintf("disk %q has no record; run `disk adopt %s NAME`", saved.Name, vdisk.ID(saved.Id))
+	case d == nil && !m.config.IsDiskDeleted(saved.Id):
+		return fmt.Sprintf("disk %q has no record and no connected replica; start its store nodes, unless it was deleted", saved.Name)
 	case d == nil || d.IsDeleted():
 		return fmt.Sprintf("disk %q was deleted", saved.Name)
 	case getGeneration(d) != saved.Generation:
