@@ -96,11 +96,12 @@ func TestCopyOfAStopRecordPermitsNoVote(t *testing.T) {
 			restarted := c.controllers[0]
 			restarted.stop()
 			require.FileExists(t, restarted.dataDirectory+"/etcd/stop-record")
-			// The marker returns too, as if the copy had run on another machine, so only the peer can refuse.
-			rollBack, restoreMarker := copyDirectory(t, restarted.dataDirectory), copyDirectory(t, restarted.runtimeDirectory)
+			// The marker stays, as if the copy had run on another machine, so only the peer can refuse.
+			rollBack, markerDirectory := copyDirectory(t, restarted.dataDirectory), restarted.runtimeDirectory+".moved"
+			require.NoError(t, os.Rename(restarted.runtimeDirectory, markerDirectory))
 			runAfterCopy(c)
 			rollBack()
-			restoreMarker()
+			require.NoError(t, errors.Join(os.RemoveAll(restarted.runtimeDirectory), os.Rename(markerDirectory, restarted.runtimeDirectory)))
 			restarted.start()
 			c.waitForLog(restarted, "start controller-2,")
 		})
@@ -127,7 +128,8 @@ func TestOverrideApartFromThePeerEndsAStopRecord(t *testing.T) {
 	c := startClusterWithDeadController(t)
 	restarted, peer, dead := c.controllers[0], c.controllers[1], c.controllers[2]
 	restarted.stop()
-	rollBack, arguments := copyDirectory(t, restarted.dataDirectory), restarted.arguments
+	// The runtime directory may be on the same disk.
+	rollBack, restoreMarker, arguments := copyDirectory(t, restarted.dataDirectory), copyDirectory(t, restarted.runtimeDirectory), restarted.arguments
 	peer.signal(syscall.SIGSTOP)
 	require.NoError(t, restarted.log.Truncate(0))
 	c.restartWithOldRecords([]*process{restarted, dead})
@@ -136,6 +138,7 @@ func TestOverrideApartFromThePeerEndsAStopRecord(t *testing.T) {
 	dead.kill()
 	peer.signal(syscall.SIGCONT)
 	rollBack()
+	restoreMarker()
 	restarted.arguments = arguments
 	require.NoError(t, c.startAndCheckRefusal(restarted, "start controller-2,", "votes without the absent ones"))
 }
@@ -155,11 +158,11 @@ func TestGivenUpControllerIsRefusedWhileEtcdHasNoLeader(t *testing.T) {
 		p.arguments = slices.DeleteFunc(p.arguments, func(argument string) bool { return argument == "--accept-old-records" })
 		p.start()
 	}
-	violation := c.startAndCheckRefusal(givenUp, "has committed records that the others have given up", "waiting for the other members of etcd", "controller started")
-	knownissue.ExpectIntermittentFailure(t, "given-up-controller-joins-without-leader", violation)
+	require.NoError(t, c.startAndCheckRefusal(givenUp, "has committed records that the others have given up", "waiting for the other members of etcd", "controller started"))
+	c.createDisk("third")
 }
 
-func TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine(t *testing.T) {
+func TestExternalEtcdOpensTheRecordsAfterTheLossOfALeaderAndAWitness(t *testing.T) {
 	c := startClusterWithExternalEtcd(t, 3)
 	c.waitForWitnesses(storeNames...)
 	generation := c.getRecords().Generation
@@ -169,13 +172,30 @@ func TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine(t *testing.T) {
 	require.Equal(t, generation, c.getRecords().Generation)
 }
 
-func TestExternalEtcdOpensTheRecordsAfterTheLossOfItsOwnLeader(t *testing.T) {
+func startClusterWithEtcdMembers(t *testing.T) (*cluster, []*etcdtest.Server) {
 	c := newCluster(t)
 	members := etcdtest.StartCluster(t, c.authority, reserveAddress(t), reserveAddress(t), reserveAddress(t))
 	c.etcd, c.otherEndpoints = members[0], []string{members[1].Address, members[2].Address}
 	c.startNodes(3, 1)
 	c.waitForWitnesses(storeNames...)
 	c.createDisk("first")
+	return c, members
+}
+
+func TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine(t *testing.T) {
+	t.Parallel()
+	c, members := startClusterWithEtcdMembers(t)
+	generation, leader := c.getRecords().Generation, c.findLeader()
+	members[slices.IndexFunc(members, func(member *etcdtest.Server) bool { return !member.IsLeader() })].Restart(func() {
+		leader.kill()
+		c.updateStores((*simhost.Store).Kill, "store-1")
+		require.Equal(t, []string{"first"}, c.listDiskNames())
+		require.Equal(t, generation, c.getRecords().Generation)
+	})
+}
+
+func TestExternalEtcdOpensTheRecordsAfterTheLossOfItsOwnLeader(t *testing.T) {
+	c, members := startClusterWithEtcdMembers(t)
 	leader := c.findLeader()
 	// No controller takes over before the whole machine has failed.
 	followers := slices.DeleteFunc(slices.Clone(c.controllers), func(p *process) bool { return p == leader })

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"net/http"
 	"slices"
+	"sync"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -56,12 +57,74 @@ func readEntry(config MemberConfig, index uint64) committedEntry {
 		}
 		_, _, entries, _ := log.ReadAll()
 		log.Close()
+		var found committedEntry
+		// A snapshot from the leader replaces the log, and the uncommitted entries before it stay in the file.
+		latest := snapshots[len(snapshots)-1]
+		isCurrent := index > latest.GetIndex()
 		for _, entry := range entries {
+			isCurrent = isCurrent || entry.GetIndex() == latest.GetIndex() && entry.GetTerm() == latest.GetTerm()
 			if entry.GetIndex() == index {
-				return newCommittedEntry(entry.GetTerm(), index, entry.GetData())
+				found = newCommittedEntry(entry.GetTerm(), index, entry.GetData())
 			}
+		}
+		if isCurrent {
+			return found
 		}
 		break
 	}
 	return committedEntry{}
+}
+
+// maxSampleCount bounds memberState.CommittedEntries.
+const maxSampleCount = 96
+
+// sampleCommittedEntries returns, for each of the latest terms, its first and last entry and the first with data.
+func sampleCommittedEntries(committed []committedEntry) (samples []committedEntry) {
+	for index, entry := range committed {
+		if index == 0 || index == len(committed)-1 || committed[index-1].Term != entry.Term || committed[index+1].Term != entry.Term || committed[index-1].Checksum == 0 {
+			samples = append(samples, entry)
+		}
+	}
+	return samples[max(0, len(samples)-maxSampleCount):]
+}
+
+// contradicts reports whether no log can have both entries. The terms of one never fall.
+func (e committedEntry) contradicts(other committedEntry) bool {
+	return e.ClusterID == other.ClusterID && (e.Index <= other.Index && e.Term > other.Term || e.Index >= other.Index && e.Term < other.Term ||
+		e.Index == other.Index && e.Checksum != 0 && other.Checksum != 0 && e.Checksum != other.Checksum)
+}
+
+// listGivenUpMembers returns those whose committed entries contradict those of a quorum. Only an override lets a quorum commit without them.
+func listGivenUpMembers(states map[string]memberState, memberCount int) (names []string) {
+	for name, state := range states {
+		contradictionCount := 0
+		for _, other := range states {
+			if slices.ContainsFunc(state.CommittedEntries, func(entry committedEntry) bool { return slices.ContainsFunc(other.CommittedEntries, entry.contradicts) }) {
+				contradictionCount++
+			}
+		}
+		if contradictionCount > memberCount/2 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// sampleCache has the memberState.CommittedEntries of a running member, whose log may take long to read.
+type sampleCache struct {
+	mutex   sync.Mutex
+	entries []committedEntry
+	// appliedIndex is the member's at the last reading.
+	appliedIndex uint64
+}
+
+func (s *server) getCommittedSamples(config MemberConfig) []committedEntry {
+	cache := &s.samples
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	hasLaterTerm := len(cache.entries) == 0 || s.Server.Term() > cache.entries[len(cache.entries)-1].Term
+	if index := s.Server.AppliedIndex(); index != cache.appliedIndex && hasLaterTerm {
+		cache.entries, cache.appliedIndex = readMemberState(config).CommittedEntries, index
+	}
+	return cache.entries
 }

@@ -72,8 +72,8 @@ type MemberConfig struct {
 	// ServeCause answers each call to this controller with getCause, until stop.
 	ServeCause func(getCause func() error) (stop func(), err error)
 
-	// markedToken is the result of takeStopMarker.
-	markedToken string
+	// markerID is the result of takeStopMarker.
+	markerID string
 }
 
 // Member is an embedded etcd member. It has no client port: its only client is in this process.
@@ -100,7 +100,7 @@ func StartMember(ctx context.Context, config MemberConfig) (*Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--data-directory %s: %w", config.DataDirectory, err)
 	}
-	if config.markedToken, err = takeStopMarker(config); err != nil {
+	if config.markerID, err = takeStopMarker(config); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	member, err := startEtcd(ctx, config, peerAddresses)

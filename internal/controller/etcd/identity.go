@@ -21,7 +21,7 @@ const processPath = "/drainless-process"
 
 // holdPeerAddress serves the peer port until release, and returns once address is seen to lead
 // to it. If isEmpty, the port tells the other controllers that this member has no data.
-func holdPeerAddress(ctx context.Context, config MemberConfig, address string, isEmpty bool, logEnd *logEntry, wait *startWait) (release func(), err error) {
+func holdPeerAddress(ctx context.Context, config MemberConfig, address string, isEmpty bool, state memberState, wait *startWait) (release func(), err error) {
 	listener, err := tls.Listen("tcp", config.PeerListen, config.Credentials.NewServerTLSConfig(pki.RoleController))
 	if err != nil {
 		return nil, fmt.Errorf("listen on --etcd-peer-listen: %w", err)
@@ -35,7 +35,7 @@ func holdPeerAddress(ctx context.Context, config MemberConfig, address string, i
 			case request.URL.Path == membersPath && isEmpty:
 				fmt.Fprint(writer, "[]")
 			case request.URL.Path == statePath:
-				serveState(writer, memberState{LogEnd: logEnd})
+				serveState(writer, state)
 			default:
 				http.Error(writer, "etcd has not started", http.StatusServiceUnavailable)
 			}

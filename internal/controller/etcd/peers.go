@@ -31,6 +31,7 @@ type server struct {
 	peerListener net.Listener
 	peerServer   *http.Server
 	stopTokens   stopTokens
+	samples      sampleCache
 }
 
 func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (s *server, err error) {
@@ -41,7 +42,8 @@ func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (
 			return nil, fmt.Errorf("listen on --etcd-peer-listen: %w", err)
 		}
 	}
-	logEnd := readLogEnd(config)
+	initialState := readMemberState(config)
+	s.samples.entries = initialState.CommittedEntries
 	if s.Etcd, err = embed.StartEtcd(etcdConfig); err != nil {
 		s.closePeerPort()
 		return nil, err
@@ -60,10 +62,14 @@ func startServer(config MemberConfig, etcdConfig *embed.Config, hasPeers bool) (
 		handler.HandleFunc(stopPath, s.serveStop)
 		handler.HandleFunc(statePath, func(writer http.ResponseWriter, request *http.Request) {
 			hasStopToken, hasLeader := s.stopTokens.redeemToken(request), s.confirmLeader(request.Context())
-			serveState(writer, memberState{
-				LogEnd:    slices.MaxFunc([]*logEntry{logEnd, s.getAppliedEntry()}, compareEntries),
+			state := memberState{
+				LogEnd:    slices.MaxFunc([]*logEntry{initialState.LogEnd, s.getAppliedEntry()}, compareEntries),
 				IsRunning: true, HasStopToken: hasStopToken, HasLeader: hasLeader, LacksCommittedEntry: hasLeader && s.lacksCommittedEntry(config, request),
-			})
+			}
+			if !hasLeader {
+				state.CommittedEntries = s.getCommittedSamples(config)
+			}
+			serveState(writer, state)
 		})
 		s.peerServer.Handler = handler
 		go s.peerServer.Serve(tls.NewListener(s.peerListener, config.Credentials.NewServerTLSConfig(pki.RoleController))) //nolint:errcheck // It ends with Close.

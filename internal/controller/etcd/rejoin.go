@@ -85,17 +85,17 @@ func prepareToJoin(ctx context.Context, config MemberConfig, peerAddresses map[s
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return 0, nil, err
 	}
-	isEmpty, logEnd := !wal.Exist(datadir.ToWALDir(directory)), readLogEnd(config)
+	isEmpty, state := !wal.Exist(datadir.ToWALDir(directory)), readMemberState(config)
 	wait := newStartWait(config)
 	defer wait.close()
-	releasePeerAddress, err := holdPeerAddress(ctx, config, peerAddresses[config.Credentials.Identity().Name], isEmpty, logEnd, wait)
+	releasePeerAddress, err := holdPeerAddress(ctx, config, peerAddresses[config.Credentials.Identity().Name], isEmpty, state, wait)
 	if err != nil {
 		return 0, nil, err
 	}
 	defer releasePeerAddress()
 	if !isEmpty {
 		etcdConfig.ClusterState = embed.ClusterStateFlagExisting
-		resumed, err = waitUntilVoteIsSafe(ctx, config, peerAddresses, logEnd, wait)
+		resumed, err = waitUntilVoteIsSafe(ctx, config, peerAddresses, state, wait)
 		return 0, resumed, err
 	}
 

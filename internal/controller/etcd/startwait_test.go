@@ -58,7 +58,7 @@ func TestMemberWaitsForAPeerThatIsSilentAndThenRefuses(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*peerTimeout)
 	defer cancel()
 	wait := newStartWait(config)
-	_, waitErr := waitUntilVoteIsSafe(ctx, config, map[string]string{"first": "", "second": peer.Addr().String()}, nil, wait)
+	_, waitErr := waitUntilVoteIsSafe(ctx, config, map[string]string{"first": "", "second": peer.Addr().String()}, memberState{}, wait)
 	require.ErrorIs(t, waitErr, context.DeadlineExceeded)
 	require.ErrorContains(t, *wait.cause.Load(), "start second, or restart this controller once with --accept-old-records")
 }

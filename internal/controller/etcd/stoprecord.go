@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/platform/atomicfile"
 	"drainless/internal/platform/clock"
@@ -28,8 +30,8 @@ import (
 // A member whose orderly stop ends the quorum leaves a token with each remaining peer, and a stop record in its
 // directory. Every other way to start asks one of those peers or needs it in a quorum, and either discards its token.
 // So while they all have the token, no process of the member has run since, and the recorded log is its latest.
-// Only an operator's override or restore starts without those peers. So the record also needs a marker on tmpfs,
-// which every start removes, and which no rollback of the directory or of the machine's disks brings back.
+// Only an operator's override or restore starts without those peers. So the record also needs a marker file,
+// which every start removes. It names that file's creation and the kernel's boot, so no copy and no rollback of the machine's disks brings it back.
 // model/controllerstop.pml checks this with rollbacks and copied directories.
 
 const (
@@ -43,7 +45,9 @@ const (
 )
 
 type stopRecord struct {
-	Token     string
+	Token string
+	// MarkerID is the result of identifyStopMarker.
+	MarkerID  string
 	PeerNames []string
 	Log       storedLog
 	// FollowedPosition is the last witnessed position that the stopped process was told, or nil.
@@ -60,35 +64,48 @@ func getStopMarkerPath(config MemberConfig) (string, error) {
 	return filepath.Join(config.RuntimeDirectory, fmt.Sprintf("stop-%.8x", sha256.Sum256([]byte(directory)))), err
 }
 
-// takeStopMarker removes the marker, and returns its token or "". A directory of another user has no marker of this member.
-func takeStopMarker(config MemberConfig) (string, error) {
+func identifyStopMarker(path string) (markerID string, err error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
+		return "", err
+	}
+	token, readErr := os.ReadFile(path)
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return fmt.Sprintf("%s/%s/%d/%d.%d", token, bytes.TrimSpace(bootID), status.Ino, status.Btime.Sec, status.Btime.Nsec), cmp.Or(readErr, err)
+}
+
+// takeStopMarker removes the marker, and returns its id or "". A directory of another user has no marker of this member.
+func takeStopMarker(config MemberConfig) (markerID string, err error) {
 	path, err := getStopMarkerPath(config)
 	if err != nil || config.RuntimeDirectory == "" {
 		return "", err
 	}
-	token, err := os.ReadFile(path)
+	markerID, err = identifyStopMarker(path)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
 		return "", nil
 	}
 	if err = errors.Join(err, os.Remove(path)); err != nil {
 		return "", fmt.Errorf("--runtime-directory %s: %w", config.RuntimeDirectory, err)
 	}
-	return string(token), nil
+	return markerID, nil
 }
 
-func saveStopMarker(config MemberConfig, token string) error {
+func saveStopMarker(config MemberConfig, token string) (markerID string, err error) {
 	path, err := getStopMarkerPath(config)
 	if err = cmp.Or(err, os.MkdirAll(config.RuntimeDirectory, 0o700)); err != nil {
-		return fmt.Errorf("--runtime-directory %q: %w", config.RuntimeDirectory, err)
+		return "", fmt.Errorf("--runtime-directory %q: %w", config.RuntimeDirectory, err)
 	}
-	return atomicfile.ReplaceWithoutSync(path, []byte(token))
+	if err := atomicfile.ReplaceWithoutSync(path, []byte(token)); err != nil {
+		return "", err
+	}
+	return identifyStopMarker(path)
 }
 
-// readStopRecord returns nil unless the directory has a record that describes its log, and that the marker has named.
+// readStopRecord returns nil unless the directory has a record that describes its log and names the marker.
 func readStopRecord(config MemberConfig) *stopRecord {
 	record := &stopRecord{}
 	contents, err := os.ReadFile(getStopRecordPath(config))
-	if err != nil || json.Unmarshal(contents, record) != nil || record.Token != config.markedToken {
+	if err != nil || json.Unmarshal(contents, record) != nil || config.markerID == "" || record.MarkerID != config.markerID {
 		return nil
 	}
 	if log, err := readStoredLog(config); err != nil || log != record.Log {
@@ -110,7 +127,7 @@ func (r *stopRecord) isCurrent(states map[string]memberState, memberCount int) b
 	return r != nil && len(r.PeerNames) >= memberCount/2 && !slices.ContainsFunc(r.PeerNames, func(name string) bool { return !states[name].HasStopToken })
 }
 
-// listRunningPeers stops asking once the peers that answer are a quorum.
+// listRunningPeers omits learners, and stops asking once the peers that answer are a quorum.
 func listRunningPeers(ctx context.Context, config MemberConfig, peerAddresses map[string]string) (names []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -118,7 +135,7 @@ func listRunningPeers(ctx context.Context, config MemberConfig, peerAddresses ma
 	var requests sync.WaitGroup
 	for name, address := range listPeers(config, peerAddresses) {
 		requests.Go(func() {
-			if members, _ := fetchMembers(ctx, config.Credentials, name, address); len(members) > 0 {
+			if members, _ := fetchMembers(ctx, config.Credentials, name, address); isVoter(members, name) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if names = append(names, name); len(names) > len(peerAddresses)/2 {
@@ -129,6 +146,10 @@ func listRunningPeers(ctx context.Context, config MemberConfig, peerAddresses ma
 	}
 	requests.Wait()
 	return names
+}
+
+func isVoter(members []peerMember, name string) bool {
+	return slices.ContainsFunc(members, func(member peerMember) bool { return member.Name == name && !member.IsLearner })
 }
 
 // CheckRestart fails if a peer in cluster, a MemberConfig.Cluster, is down and the others are no quorum without this member.
@@ -179,14 +200,14 @@ func (m *Member) saveStopRecord(peerNames []string, followedPosition *nodepb.Log
 	if err := requests.Wait(); err != nil {
 		return err
 	}
+	if record.MarkerID, err = saveStopMarker(m.config, record.Token); err != nil {
+		return err
+	}
 	contents, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.ReplaceDurably(getStopRecordPath(m.config), atomicfile.WriteBytes(contents)); err != nil {
-		return err
-	}
-	return saveStopMarker(m.config, record.Token)
+	return atomicfile.ReplaceDurably(getStopRecordPath(m.config), atomicfile.WriteBytes(contents))
 }
 
 // hasLeaderAnswer is the body with which stopPath asks for another try.

@@ -49,6 +49,8 @@ type memberState struct {
 	HasLeader bool
 	// LacksCommittedEntry is set with HasLeader, if the cluster's log contradicts the entry that the request names.
 	LacksCommittedEntry bool `json:",omitempty"`
+	// CommittedEntries is the result of sampleCommittedEntries. A member with a leader omits it.
+	CommittedEntries []committedEntry `json:",omitempty"`
 	// HasStopToken answers a request that presents the token of a stopRecord.
 	HasStopToken bool `json:",omitempty"`
 }
@@ -65,42 +67,51 @@ type storedLog struct {
 }
 
 func readStoredLog(config MemberConfig) (storedLog, error) {
+	stored, _, err := readStoredEntries(config)
+	return stored, err
+}
+
+// readStoredEntries also returns the committed entries from the last snapshot on.
+func readStoredEntries(config MemberConfig) (stored storedLog, committed []committedEntry, err error) {
 	directory := datadir.ToWALDir(getEtcdDirectory(config))
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
 	if err != nil || len(snapshots) == 0 {
-		return storedLog{}, cmp.Or(err, wal.ErrSnapshotNotFound)
+		return storedLog{}, nil, cmp.Or(err, wal.ErrSnapshotNotFound)
 	}
 	snapshot := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), directory, snapshot)
 	if err != nil {
-		return storedLog{}, err
+		return storedLog{}, nil, err
 	}
 	defer log.Close()
-	stored := storedLog{End: logEntry{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}}
-	stored.Committed.logEntry = stored.End
+	stored.End = logEntry{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+	committed = []committedEntry{{logEntry: stored.End}}
 	if encodedMetadata, state, entries, err := log.ReadAll(); err == nil {
+		metadata := &etcdserverpb.Metadata{}
+		if err := proto.Unmarshal(encodedMetadata, metadata); err != nil {
+			return storedLog{}, nil, err
+		}
 		stored.Term, stored.Vote = state.GetTerm(), state.GetVote()
 		for _, entry := range entries {
 			if stored.End = (logEntry{Term: entry.GetTerm(), Index: entry.GetIndex()}); entry.GetIndex() <= state.GetCommit() {
-				stored.Committed = newCommittedEntry(entry.GetTerm(), entry.GetIndex(), entry.GetData())
+				committed = append(committed, newCommittedEntry(entry.GetTerm(), entry.GetIndex(), entry.GetData()))
 			}
 		}
-		metadata := &etcdserverpb.Metadata{}
-		if err := proto.Unmarshal(encodedMetadata, metadata); err != nil {
-			return storedLog{}, err
+		for index := range committed {
+			committed[index].ClusterID = metadata.GetClusterID()
 		}
-		stored.Committed.ClusterID = metadata.GetClusterID()
 	}
-	return stored, nil
+	stored.Committed = committed[len(committed)-1]
+	return stored, committed, nil
 }
 
-// readLogEnd returns the last entry of a stopped member, or nil if it has no readable log.
-func readLogEnd(config MemberConfig) *logEntry {
-	log, err := readStoredLog(config)
+// readMemberState returns the state of a stopped member. Without a readable log it is that of an empty one.
+func readMemberState(config MemberConfig) memberState {
+	log, committed, err := readStoredEntries(config)
 	if err != nil {
-		return nil
+		return memberState{}
 	}
-	return &log.End
+	return memberState{LogEnd: &log.End, CommittedEntries: sampleCommittedEntries(committed)}
 }
 
 func fetchState(ctx context.Context, config MemberConfig, name, address, query string) (state memberState, err error) {
@@ -134,9 +145,9 @@ func fetchStates(ctx context.Context, config MemberConfig, peerAddresses map[str
 	return states, hasLeader
 }
 
-// waitUntilVoteIsSafe returns once the member whose log ends at logEnd may start.
+// waitUntilVoteIsSafe returns once the member with ownState may start.
 // resumed is the stop record that has permitted it, if one has.
-func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, logEnd *logEntry, wait *startWait) (resumed *stopRecord, err error) {
+func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses map[string]string, ownState memberState, wait *startWait) (resumed *stopRecord, err error) {
 	record := readStopRecord(config)
 	query := record.buildQuery()
 	log, _ := readStoredLog(config)             // etcd reports an unreadable log.
@@ -149,9 +160,13 @@ func waitUntilVoteIsSafe(ctx context.Context, config MemberConfig, peerAddresses
 			config.Logger.Info("this controller has not run since its orderly stop, so it votes without the absent ones", "confirmed_by", record.PeerNames)
 			return record, nil
 		}
-		states[ownName] = memberState{LogEnd: logEnd}
+		states[ownName] = ownState
+		givenUpNames := listGivenUpMembers(states, len(names))
+		for _, name := range givenUpNames {
+			states[name] = memberState{} // It does not start, so nobody waits for its log.
+		}
 		cause := checkVote(ownName, names, states)
-		if slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state memberState) bool { return state.LacksCommittedEntry }) {
+		if slices.Contains(givenUpNames, ownName) || slices.ContainsFunc(slices.Collect(maps.Values(states)), func(state memberState) bool { return state.LacksCommittedEntry }) {
 			cause = fmt.Errorf("this controller has committed records that the others have given up, as --accept-old-records does; "+
 				"stop it and move %s away, so that it joins them as a new member", getEtcdDirectory(config))
 		} else if hasLeader || cause == nil || config.AcceptsOldRecords { // The last has asked once, so the peers have discarded any token.
