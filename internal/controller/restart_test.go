@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -96,12 +97,15 @@ func TestCopyOfAStopRecordPermitsNoVote(t *testing.T) {
 			restarted := c.controllers[0]
 			restarted.stop()
 			require.FileExists(t, restarted.dataDirectory+"/etcd/stop-record")
-			// The marker stays, as if the copy had run on another machine, so only the peer can refuse.
-			rollBack, markerDirectory := copyDirectory(t, restarted.dataDirectory), restarted.runtimeDirectory+".moved"
-			require.NoError(t, os.Rename(restarted.runtimeDirectory, markerDirectory))
+			// A link keeps the marker itself, as if the copy had run on another machine, so only the peer can refuse.
+			markers, err := filepath.Glob(restarted.runtimeDirectory + "/stop-*")
+			require.NoError(t, err)
+			require.Len(t, markers, 1)
+			rollBack, link := copyDirectory(t, restarted.dataDirectory), restarted.runtimeDirectory+"/link"
+			require.NoError(t, os.Link(markers[0], link))
 			runAfterCopy(c)
 			rollBack()
-			require.NoError(t, errors.Join(os.RemoveAll(restarted.runtimeDirectory), os.Rename(markerDirectory, restarted.runtimeDirectory)))
+			require.NoError(t, os.Rename(link, markers[0]))
 			restarted.start()
 			c.waitForLog(restarted, "start controller-2,")
 		})

@@ -137,7 +137,8 @@ func (c *Core) chooseStartTarget(v *vm, permit grants.Permit) bool {
 	prepareDisksForBoot(v)
 	c.ensureVariablesDisk(v)
 	v.edit().Start.Target = v.grants.IssueGrant(permit, target.GetRecord(), c.newID())
-	v.edit().StartGrantNumber, v.edit().MayLackDisks = start.Target.GrantNumber, false
+	v.edit().StartGrantNumber = start.Target.GrantNumber
+	v.grants.ConfirmDisks()
 	if v.Owner != nil && !v.grants.HasOwnerReportedEnd() {
 		v.edit().Start.RequiredHosts = sliceset.Add(start.RequiredHosts, v.Owner.Host)
 	}

@@ -103,8 +103,8 @@ func (c *Core) applyFleetSurvey(diskID uint64, survey *segments.Survey) {
 
 func (h *host) isUnreported() bool { return h.GetConnectTime().IsZero() && !h.IsConfirmedDown }
 
-// findUnreportedHolder returns a host that has a grant of any disk and has not reported, or why that is not known yet.
-func (c *Core) findUnreportedHolder() (hostName, waitReason string) {
+// surveyHolders advances the fleetSurvey. It returns a host that has a grant of any disk and has not reported, or why that is not known yet.
+func (c *Core) surveyHolders() (hostName, waitReason string) {
 	waitReason = c.advanceFleetSurvey()
 	s := c.fleetSurvey
 	if s.unreportedHolders = slices.DeleteFunc(s.unreportedHolders, func(h *host) bool { return !h.isUnreported() }); len(s.unreportedHolders) > 0 {

@@ -67,7 +67,7 @@ func (c *Core) waitForUnreportedHosts(v *vm) bool {
 	}
 	hostName, waitReason := c.grants.GetUnreportedHost(), ""
 	if hostName == "" {
-		hostName, waitReason = c.findUnreportedHolder()
+		hostName, waitReason = c.surveyHolders()
 	}
 	switch {
 	case waitReason != "":

@@ -45,6 +45,9 @@ func (s *Set) NeedsManualStart() bool { return s.record.NeedsManualStart && !s.i
 // MayLackDisks is record.Vm.MayLackDisks, unless the owner has reported the VM running.
 func (s *Set) MayLackDisks() bool { return s.record.MayLackDisks && !s.isConfirmationPending() }
 
+// ConfirmDisks ends MayLackDisks, once the VM has got a boot with the disks of its record.
+func (s *Set) ConfirmDisks() { writes.Set(s.config.Writes, s.record, &s.record.MayLackDisks, false) }
+
 // IsOwnerSuperseded reports whether the replicas have shown a fence above the grant of the active copy.
 func (s *Set) IsOwnerSuperseded() bool {
 	return s.record.IsActive && ownership.IsStopped(s.record, s.record.Owner)
