@@ -13,8 +13,8 @@ A model tester ran the unchanged daemons as processes, with partitions by packet
 | The new process tests of `internal/controller`, seven times on two busy cores | No failure |
 | 2,300 disks: backup by both releases' commands, restore, export, and 32 snapshots | Nothing was lost or refused. The quotas of polls and surveys were only read. |
 
-**Found**, both open: [accepted-copy-leaves-stop-token-valid](../bugs/controller/accepted-copy-leaves-stop-token-valid.md) and [given-up-controller-joins-without-leader](../bugs/controller/given-up-controller-joins-without-leader.md).
+**Found**, both since fixed: [accepted-copy-leaves-stop-token-valid](../bugs/controller/accepted-copy-leaves-stop-token-valid.md) and [given-up-controller-joins-without-leader](../bugs/controller/given-up-controller-joins-without-leader.md).
 
-**Changed tests.** `TestStateAfterAFault`, the start wait's test and "is given up" are as strict as before, and the scripted test that replaces the simulation's known seed is stricter. Commit "Wait only for the etcd members that a failover needs" left the loss of one machine with a single etcd member, so no test in CI opens the records with real streams to a majority of three.
+**Changed tests.** `TestStateAfterAFault`, the start wait's test and "is given up" are as strict as before, and the scripted test that replaces the simulation's known seed is stricter. Commit "Wait only for the etcd members that a failover needs" left the loss of one machine with a single etcd member, so no test in CI opened the records with real streams to a majority of three. That test is back, unchanged.
 
-**Leads**, from reading only. A peer that has installed an etcd snapshot may still read an overwritten entry from its log, and wrongly report given-up records. `--check-restart` counts a learner as a running peer, and does not see settings in the unit's environment.
+**Leads.** An overwritten entry after an etcd snapshot, and a learner in `--check-restart`, are [fixed](../bugs/controller/given-up-controller-joins-without-leader.md). That check does not see settings in the unit's environment. It then permits an orderly restart, which needs no operator.

@@ -15,10 +15,6 @@ A model that had not written them tested ad7fd9cc, 1956a493, 624f3800, 00dfc4a4,
 
 **Costs seen.** A guest stalls until `store confirm-down` if one store node is dead since before the restore, and another has restarted since the backup and restarts again. On 0.4.0 it continues. One restart after the restore alone causes no stall. A detachment beside a frozen store node took 11 s.
 
-**Changed tests.** Five of the six are as strict. The generator's final remedy resolves an unresolvable migration if its destination has ever rebooted, also before the attempt, or if it has no recorded destination and any host has. That is wider than its one seed needed.
+**Changed tests.** Five of the six are as strict. The generator's final remedy resolves an unresolvable migration if its destination has ever rebooted, also before the attempt, or if it has no recorded destination and any host has. That was wider than its one seed needed. It now requires that the attempt's own destination has rebooted since its start.
 
-**Leads, from reading only.**
-- `--runtime-directory` of a controller is not checked for tmpfs, unlike a host's. On a disk, a rollback can bring the marker back.
-- `ConfirmConfigurations` omits an absent voter that joined after the backup, since its record awaits no incarnation.
-- A second restore or confirmation makes `WasEnabledInBackup` true for a VM that is still stale from a backup of 0.4.0.
-- The search for a variables disk of 0.4.0 was not run with real guests.
+**Leads,** since shown and fixed: [a stop marker on a disk](../bugs/controller/accepted-copy-leaves-stop-token-valid.md), [a voter that joined after the backup](../bugs/store/restored-controller-confirms-forgetful-source.md), and [a second confirmation under a backup of 0.4.0](../bugs/controller/replaced-only-disk-runs-vm-twice.md). The search for a variables disk of 0.4.0 was not run with real guests.

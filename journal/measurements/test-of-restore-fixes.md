@@ -16,11 +16,10 @@ Found: `restored-tombstone-deletes-revived-disk`, `second-restore-swaps-snapshot
 
 **Changed tests.** Those of the disk lists, snapshots, K30, `vm start-lost`, `checkQuiescence`, the simulation's settings and snapshots, and the joint rollback are as strict as before. `TestRunningVMHasTheRecordedLimitAfterARestore` had lost its check after a migration, which is back. The changes to `simhost` were not read.
 
-**Leads, not tried.**
-- Former replicas count toward the quorum of a restored or adopted snapshot, so two stale nodes may show a deleted one as ready.
-- A later snapshot of several disks says "was deleted" of an unrecorded disk whose store nodes are all late.
-- A replica that has reported a cut without its manifest before the adoption gets that only at its next report.
-- A controller whose clock is behind at a confirmation can have its records closed again by a late store node.
+**Leads.** Three were [shown and fixed](../bugs/controller/former-replicas-revive-deleted-snapshot.md).
+- By its code, a controller whose clock is behind at a confirmation can have its records closed again by a late store node. That costs a second confirmation and no answer: the node's term cannot be told from that of a later generation, which must close them.
+
+**Not tried.**
 - Manifests on full store nodes, libvirt domains and UEFI guests across a restore, and a panic of the leader on real processes.
 
 **Seen.** A paused leader that resumes logs "the records were rolled back" for a store node of the next term. Clients retried, and the records stayed open.

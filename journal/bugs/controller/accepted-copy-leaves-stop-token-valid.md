@@ -8,6 +8,8 @@
 
 **Fix.** An orderly stop also writes its token to a marker in the controller's `--runtime-directory`, on tmpfs. Every start removes the marker first, and a stop record counts only with it. A rollback of the directory cannot bring it back, and one of the machine's disks includes a reboot.
 
+Nothing checks for tmpfs, so a marker on a disk could return with a rollback. The stop record now names the marker's inode and birth time and the kernel's boot id, which no copy and no reboot keeps. Refusing other file systems was rejected, since a container's `/run` is often one of them. A rollback of a mounted volume that has the marker, within one boot, still passes.
+
 **Cost.** A clean reboot beside a dead machine needs the operator, as in 0.4.0: it cannot be told from a return to a snapshot of the disks. One new setting, with a default and a line in the unit. A controller that cannot write the directory logs that at its stop, and behaves like 0.4.0.
 
 **What was wrong or rejected.**
@@ -20,4 +22,4 @@
 
 **What remains.** If the override runs from a copy on another machine, neither the original nor its peer receives anything, so no rule can tell that from an orderly restart. That is the documented limit of two sets of controllers.
 
-**Tests.** `TestOverrideApartFromThePeerEndsAStopRecord`, and the variant `KEEP_MARKER` of `controllerstop.pml`.
+**Tests.** `TestCopyOfAStopMarkerHasAnotherID`, `TestOverrideApartFromThePeerEndsAStopRecord`, and the variant `KEEP_MARKER` of `controllerstop.pml`.

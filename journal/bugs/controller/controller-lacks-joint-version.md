@@ -11,7 +11,6 @@ another joint version, under which the learner copies the difference.
 
 **Cost.** While 1396873 leads and one voter is down, a restart of an upgraded voter makes the segment wait. The documented order, controllers first, avoids that.
 
-**Remaining.** The promotion may already have been chosen when the records are lost. Closing that needs every node that has restarted since a backup to wait
-for both peers after the restore, which was not built.
+**Remaining.** The promotion may already have been chosen when the records are lost. [A later fix](../store/restored-controller-confirms-forgetful-source.md) closes that.
 
 **Tests.** `TestWriteSurvivesASourceThatForgetsItsMove` and `TestRestoredControllerPromotesNoLearnerUnderALostVersion`.

@@ -7,6 +7,11 @@
 **Fix.** `vm detach` refuses the first disk, and names the steps. [The design](../../decisions/restored-disk-lists.md) has the alternatives.
 
 **A replacement that 0.4.0 has made after a backup** (`old-backup-lacks-first-disk`). If the restored records lacked the feature `controller-records-5` (`Feature.is_restored`), a cold start waits until every recorded host has reported or is confirmed down. A backup of this release does not have that wait.
-A host that has joined since such a backup, and is absent, is in no record, and no replica of the recorded disks knows it. Only a survey of every disk in the fleet would name it, and nothing would link it to the VM. So take a backup after the upgrade. That case has a test that is expected to fail, as `old-backup-lacks-first-disk`.
+A host that has joined since such a backup is in no record, and no replica of the VM's recorded disks knows it. Nothing links it to the VM, and nothing has to: the first such start of a term surveys every restored disk and every orphan, gives each holder of a grant a record, and waits for those too. It also waits while two store nodes are absent.
+`Vm.may_lack_disks` keeps this until the VM runs. Before, a second confirmation lifted the wait, since the records had the feature by then.
 
-**Tests.** `TestFirstDiskCannotBeReplacedSoARestoredVMNeverRunsTwice` and `TestBackupFromBeforeAnEarlierReleaseReplacedTheFirstDiskBootsNoSecondCopy`.
+**Cost.** One survey of the fleet per term, 64 disks at a time, only under such a backup.
+
+**What no fix can cover.** The host and every store node of the new disk have all joined since the backup, and are all absent. The leader then has exactly the inputs of a cluster in which nothing has happened.
+
+**Tests.** `TestBackupOfAnEarlierReleaseBootsNoSecondCopyBesideAHostThatItLacks`, `TestFirstDiskCannotBeReplacedSoARestoredVMNeverRunsTwice` and `TestBackupFromBeforeAnEarlierReleaseReplacedTheFirstDiskBootsNoSecondCopy`.

@@ -4,6 +4,28 @@
 
 **Cause.** A recovery took the generation after the highest that a connected node knew.
 
-**Fix.** A disk that was ever restored or adopted skips 16 generations, so it can be recovered 255 times. The lost records are the only other source of the number, so a collision remains possible if the operator gives up every node of a recovery that they had, and that one had skipped too, or the restore left no mark.
+**Fix.** A disk that was ever restored or adopted skips 16 generations, so it can be recovered 255 times.
 
 **Test.** `TestRecoveryAfterARestoreOutranksOneThatTheRecordsLack`.
+
+## Two restores of one backup (`second-restore-reuses-generation`, K21)
+
+Both recoveries skipped to the same generation if the operator had given up every node of the first. When those returned, the first could replace the second, or a node could join the second with the first one's blocks and fence.
+
+**Fix.** A recovery under restored records puts its time into every later token, and that outranks the version. A configuration with an earlier time and no lower generation is *abandoned*:
+
+- The leader never adopts or surveys it. It keeps such a replica until the segment has three voters, or needs the node as a learner.
+- Only a controller's token replaces it, and the node then discards its blocks, fence and grants. Hosts and peers take no token across the two.
+- After a third restore the leader adopts the later recovery also if its version is lower. A survey then waits for the connected former replicas.
+
+**Cost.** `grant` 4, only for such segments, and the feature `recovery-times`. The order of two restores rests on the controllers' clocks. If those are wrong the earlier one wins, but the two are never mixed.
+
+| Rejected | Why |
+|---|---|
+| Order equal generations by a random id | The discarded recovery wins half of the time. |
+| Take the step from the clock | A version has 12 bits for the generation. |
+| Ignore a higher version in a generation that these records have started | Built. The next confirmation must clear that bit, and the first recovery then won. |
+| Take the recovery's grant number from the clock | The fence orders the two, but a dropped replica has none, and answers hosts with its higher version. |
+| Discard an abandoned replica at its first report | It may be the only data that is left. |
+
+**Tests.** `TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst` (12 histories) and `TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty`. It was not run on real processes.

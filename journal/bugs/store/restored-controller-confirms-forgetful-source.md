@@ -12,4 +12,6 @@
 
 **Cost.** After a restore or a confirmation, a running guest waits for `store confirm-down` if one of its store nodes is absent and another has restarted since the backup. A cold start already did. The first command follows up to 10 s into the term. Each such node gets one small command per heartbeat while the list changes. A node of 0.4.0 ignores both messages.
 
-**Tests.** `TestWriteSurvivesASourceAndAControllerThatForgetAMove`, `TestRestoredControllerReplacesOnlyAVoterThatItDoesNotAwait` and `TestRestoredRecordsNameTheUnreportedStoresToARestartedOne`.
+**A voter that has joined since the backup** was missing from that list, since its record awaits no incarnation, and an orphan's members had no record at all. The leader now surveys the node's orphans first, and names every store without a position.
+
+**Tests.** `TestRestartedStoreAwaitsAVoterThatHasJoinedSinceTheBackup`, `TestWriteSurvivesASourceAndAControllerThatForgetAMove`, `TestRestoredControllerReplacesOnlyAVoterThatItDoesNotAwait` and `TestRestoredRecordsNameTheUnreportedStoresToARestartedOne`.
