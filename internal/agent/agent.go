@@ -26,6 +26,7 @@ import (
 	"drainless/internal/store/pool"
 	"drainless/internal/virtio/blk"
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process/launcher"
 )
 
 // startupReservationTime is how long an agent keeps all Go processors after it has begun to adopt its guests.
@@ -110,6 +111,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer listener.Close()
+	launcher.SetPresence(listener.Addr().String(), a.machineConfig.Host)
 	if config.IsRealtimePause {
 		if err := a.priority.EnableRealtime(); err != nil {
 			a.logger.Info("pauses run at normal priority, so they are longer on a busy host", "error", err)

@@ -110,7 +110,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	if d.gateway = nodeGateway; d.member != nil {
 		nodeGateway.SetFollowedPosition(d.member.ResumedPosition)
 	}
-	d.service = &leader.Service{Name: name, Election: election, Credentials: config.Credentials}
+	d.service = &leader.Service{Name: name, Election: election, Credentials: config.Credentials, Transport: config.Transport}
 	config.Credentials.GetRevocations().RecordUsage(d.signer)
 	options := config.Transport.WithRevokedPeers().GetServerOptions(clientRoles...)
 	options = append(options, listGuardOptions(config.Logger, config.Credentials.GetRevocations())...)

@@ -25,4 +25,4 @@ Also, an image that an upgraded host saves within milliseconds of a resume has a
 
 **Changed tests.** Those of saves, the released source, confirmations, the hook under systemd and stored data are as strict as before. The audit no longer thaws a wrongly confirmed agent, and `TestWronglyConfirmedHostIsFencedAndStopsItsVM` still has a live one. The audit was not run.
 
-**Leads.** By its code, `host confirm-down` passes an agent that answers the leader's handshake but cannot connect out. Huge pages, KVM, AppArmor and guests other than Linux were not tried with the stamp.
+**Leads.** `host confirm-down` passed an agent that answers the leader's handshake but cannot connect out, which is [fixed](../bugs/waves/frozen-host-is-confirmed-down.md). Huge pages, KVM, AppArmor and guests other than Linux were not tried with the stamp.

@@ -1,7 +1,8 @@
 package handoff
 
 import (
-	"fmt"
+	"errors"
+	"net"
 	"strings"
 	"syscall"
 	"testing"
@@ -93,28 +94,49 @@ func TestFrozenHostIsNotConfirmedDown(t *testing.T) {
 	c := clustertest.StartLoaded(t, cluster.Config{})
 	require.NoError(t, c.GetNode("host-0").Signal(syscall.SIGSTOP))
 	defer func() { assert.NoError(t, c.GetNode("host-0").Signal(syscall.SIGCONT)) }()
+	requireRefusedConfirmation(t, c, "its agent is frozen")
+}
+
+// requireRefusedConfirmation repeats the command until the store nodes have read the last requests of host-0.
+func requireRefusedConfirmation(t *testing.T, c *clustertest.LoadedFixture, expectedCause string) {
 	c.WaitUntil("host-0 is disconnected", func() bool { return !c.GetVM(clustertest.VMName).IsHostConnected })
-	c.WaitUntil("the store nodes have read the agent's last requests", func() bool {
+	c.WaitUntil("the refusal says that "+expectedCause, func() bool {
 		_, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
 		require.Error(t, err)
-		return strings.Contains(err.Error(), "its agent is frozen")
+		return strings.Contains(err.Error(), expectedCause)
 	})
 }
 
 func TestHostWithoutItsAgentIsNotConfirmedDown(t *testing.T) {
 	c := clustertest.StartLoaded(t, cluster.Config{})
-	c.GetNode("host-0").Kill()
-	c.WaitUntil("host-0 is disconnected", func() bool { return !c.GetVM(clustertest.VMName).IsHostConnected })
+	host := c.GetNode("host-0")
+	host.Kill()
+	requireRefusedConfirmation(t, c, "its guests still run")
+	// The second agent has only adopted the guest.
+	require.NoError(t, host.Start(c.Context))
+	c.WaitUntil("host-0 is connected", func() bool { return c.GetVM(clustertest.VMName).IsHostConnected })
+	host.Kill()
+	requireRefusedConfirmation(t, c, "its guests still run")
+
+	require.NoError(t, host.PowerOff())
+	proxy, err := (&net.ListenConfig{}).Listen(c.Context, "tcp", host.Address)
+	require.NoError(t, err)
+	requireRefusedConfirmation(t, c, "stop the proxy")
+	require.NoError(t, proxy.Close())
+	_, err = c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
+	require.NoError(t, err)
+}
+
+func TestHostThatCannotConnectOutIsNotConfirmedDown(t *testing.T) {
+	c := clustertest.StartLoaded(t, cluster.Config{})
+	c.PartitionNode("host-0", "controller-0", "store-0", "store-1", "store-2")
+	requireRefusedConfirmation(t, c, "its agent answers")
+
+	// No message passes either way now, exactly as after a power loss.
+	c.PartitionNode("controller-0", "host-0")
 	var violation error
 	if _, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"}); err == nil {
-		_, err = c.Operator.StartVm(c.Context, &apiv1.StartVmRequest{Name: clustertest.VMName, Host: "host-1", Wait: true})
-		require.NoError(t, err)
-		pids, err := c.ListGuestPIDs()
-		require.NoError(t, err)
-		if len(pids) > 1 {
-			violation = fmt.Errorf("the VM runs in the processes %v", pids)
-		}
+		violation = errors.New("a running host is confirmed down")
 	}
-	// The confirmation is refused if a store node reads one of the agent's last requests late.
-	knownissue.ExpectIntermittentFailure(t, "silent-host-is-confirmed-down", violation)
+	t.Run("isolated", func(t *testing.T) { knownissue.ExpectFailure(t, "silent-host-is-confirmed-down", violation) })
 }

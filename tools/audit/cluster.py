@@ -144,6 +144,14 @@ class Cluster:
         self.signal_node(host, signal.SIGKILL)
         wait_until(f"{host} has booted", lambda: self.get_host(host)["boot_id"] != boot_id)
 
+    def kill_launchers(self, host: str) -> None:
+        """Ends the parents of the guests of `host`, which would show the controllers that those still run."""
+        for pid in self.list_guests(host):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                parent_pid = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+                if _read_arguments(parent_pid)[:1] == ["drainless-launcher"]:
+                    os.kill(parent_pid, signal.SIGKILL)
+
     @contextlib.contextmanager
     def kill_agents(self, hosts: list[str]) -> Iterator[None]:
         """Keeps the supervisor from starting new agents until the end of the block. The guests keep running."""

@@ -162,6 +162,7 @@ class CommandSession(Session):
         self.findings.require(result.returncode == 1, "dual_run", "alpha started without an answer from its host")
         result = cluster.try_command(f"host confirm-down {frozen_host}")
         self.findings.require(result.returncode == 1, "wrong_answer", "a host with a frozen agent was confirmed down")
+        cluster.kill_launchers(frozen_host)
         with cluster.kill_agents([frozen_host, dead_host]):
             for host in (frozen_host, dead_host):
                 self.run_command(f"host confirm-down {host}")

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"drainless/internal/controller/core/apicall"
+	"drainless/internal/platform/presence"
 	"drainless/internal/rpc/pki"
 )
 
@@ -17,6 +19,33 @@ const (
 	agentDialTimeout      = 1500 * time.Millisecond
 	agentHandshakeTimeout = 2 * time.Second
 )
+
+// checkHostAddress fails if anything at the host's handoff address shows that it runs.
+func (s *Service) checkHostAddress(ctx context.Context, hostName, address string) error {
+	hasGuests := make(chan bool, 1)
+	go func() { hasGuests <- presence.Probe(ctx, address, hostName) }()
+	agentResult := make(chan error, 1)
+	go func() { agentResult <- s.checkAgentUnreachable(ctx, hostName, address) }()
+	if err := cmp.Or(s.checkAgentNotFrozen(ctx, hostName, address), <-agentResult); err != nil {
+		return err
+	}
+	if <-hasGuests {
+		return apicall.NewStateError("host %s is not down: its guests still run without their agent; start the agent, or power the host off first", hostName)
+	}
+	return ctx.Err()
+}
+
+// checkAgentUnreachable fails if the host's agent accepts a connection like one from another host.
+func (s *Service) checkAgentUnreachable(ctx context.Context, hostName, address string) error {
+	dialCtx, cancel := context.WithTimeout(ctx, agentHandshakeTimeout)
+	defer cancel()
+	connection, err := s.Transport.Dial(dialCtx, address, pki.RoleHost, hostName)
+	if err != nil {
+		return ctx.Err()
+	}
+	defer connection.Close()
+	return apicall.NewStateError("host %s is not down: its agent answers at %s; restore its connection to the controllers, or power it off first", hostName, address)
+}
 
 // checkAgentNotFrozen fails if the host's kernel accepts a connection to address, and no process answers on it.
 func (s *Service) checkAgentNotFrozen(ctx context.Context, hostName, address string) error {

@@ -24,6 +24,7 @@ type Service struct {
 	Name        string
 	Election    *etcd.Election
 	Credentials *pki.Credentials
+	Transport   *transport.Transport
 	// Elected is nil while this controller is not the leader. Its records may be closed, and its core not loaded.
 	Elected atomic.Pointer[Leader]
 	// hasNodeRevocations is set once waitForNodeRevocations has succeeded.
@@ -152,7 +153,7 @@ func (s *Service) GetDrain(ctx context.Context, request *apiv1.GetDrainRequest) 
 func (s *Service) ConfirmHostDown(ctx context.Context, request *apiv1.ConfirmHostDownRequest) (*apiv1.Host, error) {
 	silent, err := serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).CheckHostSilence)
 	if err == nil && silent.HandoffAddress != "" {
-		err = s.checkAgentNotFrozen(ctx, request.Name, silent.HandoffAddress)
+		err = s.checkHostAddress(ctx, request.Name, silent.HandoffAddress)
 	}
 	if err != nil {
 		return nil, err

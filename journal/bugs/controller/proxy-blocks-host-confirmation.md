@@ -5,3 +5,7 @@
 **Cause.** The leader cannot tell that listener from the kernel of a host whose agent is frozen.
 
 **Not fixed.** The refusal prevents a second boot, so it stays. Its message and the runbook now name the way on: once the proxy was stopped, the confirmation passed.
+
+An answer over UDP cannot replace that refusal: a firewall may drop it, and a frozen agent would then be confirmed down.
+
+**Test.** `TestHostWithoutItsAgentIsNotConfirmedDown` has the refusal, and the confirmation after the proxy's end.

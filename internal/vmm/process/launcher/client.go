@@ -2,7 +2,8 @@
 //
 // A Go thread that forks keeps its processor, and cannot be preempted, until the
 // child has called exec. A garbage collection in that time stops all of an agent's
-// disks. The helper is this executable under another name, and exits with its parent.
+// disks. The helper is this executable under another name. It exits with its parent, or after
+// SetPresence with the last of its parent and its children.
 // See journal/decisions/priority-inversion.md.
 package launcher
 
@@ -68,6 +69,16 @@ var helper struct {
 	// socket is nil until the first Start, and after the helper has failed.
 	socket  *net.UnixConn
 	process *os.Process
+	// presenceVariables are added to its environment.
+	presenceVariables []string
+}
+
+// SetPresence makes the helper answer package presence at address, from the caller's exit until that of every process
+// which it has started. It must precede the first Start.
+func SetPresence(address, hostName string) {
+	helperSlot <- struct{}{}
+	defer func() { <-helperSlot }()
+	helper.presenceVariables = []string{presenceAddressVariable + "=" + address, presenceHostVariable + "=" + hostName}
 }
 
 // Start runs command in its own session, and returns once it has called exec.
@@ -153,7 +164,7 @@ func startHelper() error {
 		return err
 	}
 	helper.process, err = os.StartProcess("/proc/self/exe", []string{helperName}, &os.ProcAttr{
-		Env:   []string{"GOMAXPROCS=1"},
+		Env:   append([]string{"GOMAXPROCS=1"}, helper.presenceVariables...),
 		Files: []*os.File{remote, os.Stderr, os.Stderr},
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package launcher
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -16,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/platform/presence"
 	"drainless/internal/platform/realtime"
 )
 
@@ -23,6 +25,8 @@ const (
 	helperName      = "drainless-launcher"
 	maxRequestBytes = 128 << 10
 	maxFileCount    = 64
+	// These have the arguments of SetPresence.
+	presenceAddressVariable, presenceHostVariable = "PRESENCE_ADDRESS", "PRESENCE_HOST"
 	// closedDescriptor is the entry of syscall.ProcAttr.Files for no file.
 	closedDescriptor = ^uintptr(0)
 )
@@ -37,7 +41,28 @@ func init() {
 			fmt.Fprintf(os.Stderr, "%s: %v\n", helperName, err)
 		}
 		serveRequests(unix.Stdin)
+		if address := os.Getenv(presenceAddressVariable); address != "" {
+			answerForChildren(address, os.Getenv(presenceHostVariable))
+		}
 		os.Exit(0)
+	}
+}
+
+// answerForChildren returns once the helper has no child, or at once if it cannot listen.
+func answerForChildren(address, hostName string) {
+	if _, err := unix.Wait4(-1, nil, unix.WNOHANG, nil); errors.Is(err, unix.ECHILD) {
+		return
+	}
+	socket, err := presence.Listen(context.Background(), address)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "%s: `host confirm-down` will not notice this host's guests: %v\n", helperName, err)
+		return
+	}
+	// Whoever reads the agent's log waits for the end of it.
+	_, _ = os.Stdout.Close(), os.Stderr.Close()
+	go presence.AnswerQueries(socket, hostName)
+	for !errors.Is(err, unix.ECHILD) {
+		_, err = unix.Wait4(-1, nil, 0, nil)
 	}
 }
 
