@@ -23,7 +23,9 @@ const (
 // Listen shares address with the other processes of this user that answer for the host.
 func Listen(ctx context.Context, address string) (net.PacketConn, error) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
-		controlErr := socket.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+		controlErr := socket.Control(func(descriptor uintptr) {
+			err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		})
 		return errors.Join(controlErr, err)
 	}}
 	return config.ListenPacket(ctx, "udp", address)

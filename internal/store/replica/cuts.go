@@ -114,15 +114,42 @@ func (n *Node) DeleteSnapshots(disk vdisk.ID, snapshots ...vdisk.SnapshotID) (er
 	return nil
 }
 
-// dropCutsMissingFrom follows each reply of a source on which the replica's completeness depends. A source
-// that has passed a cut and does not list it has deleted it, and may no longer have its versions.
-func (s *segment) dropCutsMissingFrom(source *wire.SegmentState) error {
-	var missing []vdisk.SnapshotID
+// listCutsMissingFrom returns those that source has passed and does not list. It has deleted them, and may no longer have their versions.
+func (s *segment) listCutsMissingFrom(source *wire.SegmentState) (missing []vdisk.SnapshotID) {
 	for _, cut := range s.cuts.all {
 		if !source.Watermark.Less(cut.Version) && !slices.Contains(source.Cuts, cut) {
 			missing = append(missing, cut.Snapshot)
 		}
 	}
+	return missing
+}
+
+// dropCutsWithoutQuorum follows a catch-up. No reader can use a cut that both other voters have deleted, and no
+// peer can repair a version that only such a cut retains. An intact replica keeps it for the operator.
+func (s *segment) dropCutsWithoutQuorum() {
+	if len(s.corrupt) == 0 || s.phase != phaseVoting || s.config.IsJoint() || !s.hasSearchedVoters() {
+		return
+	}
+	var missing []vdisk.SnapshotID
+	for _, cut := range s.cuts.all {
+		lackingCount := 0
+		for _, result := range s.search.voters {
+			if slices.Contains(result.missingCuts, cut.Snapshot) {
+				lackingCount++
+			}
+		}
+		if lackingCount >= vdisk.Quorum {
+			missing = append(missing, cut.Snapshot)
+		}
+	}
+	if len(missing) > 0 {
+		_ = s.deleteCuts(missing) // The next catch-up repeats it.
+	}
+}
+
+// dropCutsMissingFrom follows each reply of a source on which the replica's completeness depends.
+func (s *segment) dropCutsMissingFrom(source *wire.SegmentState) error {
+	missing := s.listCutsMissingFrom(source)
 	if len(missing) == 0 || testhook.IsMutated(testhook.KeepCutWithoutSource) {
 		return nil
 	}

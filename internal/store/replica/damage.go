@@ -40,6 +40,8 @@ type voterSearch struct {
 	round uint64
 	// lackingBlockCount is the number of the peer's corrupt versions that this replica does not store.
 	lackingBlockCount int
+	// missingCuts is pair.missingCuts.
+	missingCuts []vdisk.SnapshotID
 }
 
 func hasReadError(block engine.Block) bool {
@@ -138,7 +140,8 @@ func (t *transfer) finishVoterSearch() {
 	if s.search.voters == nil {
 		s.search.voters = map[string]voterSearch{}
 	}
-	s.search.voters[t.pair.peer.name] = voterSearch{round: t.getSearchedRound(), lackingBlockCount: t.lackingBlockCount}
+	s.search.voters[t.pair.peer.name] = voterSearch{round: t.getSearchedRound(), lackingBlockCount: t.lackingBlockCount, missingCuts: t.pair.missingCuts}
+	s.dropCutsWithoutQuorum()
 	if blockCount := len(s.corrupt) + t.lackingBlockCount; blockCount > 0 || t.hasReadError && !s.isVerified() {
 		t.pair.peer.schedulePair(t.pair, s.node.config.Now()+CompareDelay+time.Duration(blockCount)*retryDelayPerBlock)
 	}

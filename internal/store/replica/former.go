@@ -167,9 +167,13 @@ func (s *segment) repairBlock(damaged blockVersion, data []byte, checksum uint32
 // serveFormerSearch returns exactly the requested versions, whether or not the node still has a replica.
 func (h *handler) serveFormerSearch(request *wire.Message) {
 	key, extents := getRequestKey(request), request.Body.Extents
-	if err := h.authorizeFormerSearch(request); err != nil {
+	isAbandoned, err := h.authorizeFormerSearch(request)
+	if err != nil {
 		h.denyRequest(request, err)
 		return
+	}
+	if isAbandoned {
+		extents = nil // Its versions may have other data.
 	}
 	reply := h.addReply(request, wire.StatusOK, &wire.Body{Extents: extents}, 0)
 	reply.Position = wire.Position{Incarnation: h.node.witness.incarnation.Load()}
@@ -192,25 +196,25 @@ func (h *handler) serveFormerSearch(request *wire.Message) {
 	reply.Blocks = convertBlocks(blocks)
 }
 
-// authorizeFormerSearch admits a member of a configuration that is not older than the node's own.
-func (h *handler) authorizeFormerSearch(request *wire.Message) error {
+// authorizeFormerSearch admits a member of a configuration that is not older than the node's own. isAbandoned is true if that has abandoned the node's.
+func (h *handler) authorizeFormerSearch(request *wire.Message) (isAbandoned bool, err error) {
 	config, err := h.node.verifyRequestConfig(request)
 	switch {
 	case err != nil:
-		return err
+		return false, err
 	case !hasNode(config, h.name):
-		return fmt.Errorf("node %q is not a member of segment %s", h.name, getConfigKey(config))
+		return false, fmt.Errorf("node %q is not a member of segment %s", h.name, getConfigKey(config))
 	case len(request.Body.Extents) > maxPullBlocks:
-		return fmt.Errorf("the request has %d extents, expected at most %d", len(request.Body.Extents), maxPullBlocks)
+		return false, fmt.Errorf("the request has %d extents, expected at most %d", len(request.Body.Extents), maxPullBlocks)
 	}
 	s := h.node.findSegment(getConfigKey(config))
 	if s == nil {
-		return nil
+		return false, nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if config.Version < s.config.Version {
-		return fmt.Errorf("the request has version %d of segment %s, expected at least %d", config.Version, s.key, s.config.Version)
+	if s.config.Supersedes(config) {
+		return false, fmt.Errorf("the request has version %d of segment %s, which version %d supersedes", config.Version, s.key, s.config.Version)
 	}
-	return nil
+	return s.config.IsAbandonedBy(config), nil
 }

@@ -32,6 +32,8 @@ type pair struct {
 	// isCopy is true if the transfer is part of a copy, and isCopied once it has finished.
 	isCopy, isCopied bool
 	isProbing        bool
+	// missingCuts is listCutsMissingFrom the latest reply of a voter, while the segment has corrupt versions.
+	missingCuts []vdisk.SnapshotID
 	// isFormer is true for a pair in segment.formerPairs.
 	isFormer bool
 	// isForMissingBlocks is true for such a pair whose peer is a voter that the copy waits for.
@@ -183,6 +185,9 @@ func (p *pair) mergeReply(reply *wire.Message) error {
 	}
 	if testhook.IsMutated(testhook.DropPeerCuts) && !p.isCopy {
 		state.Cuts = nil
+	}
+	if p.missingCuts = nil; len(s.corrupt) > 0 {
+		p.missingCuts = s.listCutsMissingFrom(&state)
 	}
 	if err := s.discardBlocksWithoutCuts(&state); err != nil {
 		return err

@@ -2,12 +2,14 @@ package storetest_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
+	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 )
 
@@ -192,8 +194,9 @@ func (f *fixture) recoverAfterRestore(backup vdisk.SegmentConfig, recoveryUnixMs
 	f.waitForRebuild()
 }
 
-func TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty(t *testing.T) {
-	f := newFixture(t)
+// recoverTwice leaves the abandoned recovery on the crashed nodes 0, 3 and 4, and the later one on nodes 1, 5 and 6.
+// The abandoned one has written 2 to block 0. Without extra grants, that has the version of the returned owner's first write.
+func (f *fixture) recoverTwice(extraGrantCount uint32) *owner {
 	for range 4 {
 		f.AddNode()
 	}
@@ -205,7 +208,7 @@ func TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty(t *testing.T) {
 	f.Nodes[1].Crash()
 	f.Nodes[2].Crash()
 	f.recoverAfterRestore(backup, 1000, 0, 3, 4)
-	for range 4 { // Its versions and its fence are the higher ones.
+	for range extraGrantCount { // Its versions and its fence are then the higher ones.
 		f.Authority.AbandonLearner(f.disk, 0)
 		f.disk.LastGrantNumber++
 	}
@@ -221,7 +224,30 @@ func TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty(t *testing.T) {
 	f.disk.Configs[0] = backup
 	f.restartNode(1)
 	f.recoverAfterRestore(backup, 2000, 1, 5, 6)
-	o = f.coldStart("c")
+	return f.coldStart("c")
+}
+
+func TestAbandonedRecoveryRepairsNoBlockOfTheLaterOne(t *testing.T) {
+	f := newCustomFixture(t, storetest.Config{ConfigureNode: func(config *replica.Config) { config.ScrubBytesPerSecond = 1 << 20 }}, 16, 16)
+	f.write(f.recoverTwice(0), 0, 3)
+	f.RunFor(quietPeriod)
+	for _, index := range []int{1, 5, 6} {
+		require.Positive(t, f.Nodes[index].FileSystem.CorruptData(newBlock(3)))
+	}
+	f.RunFor(2 * time.Minute)
+	f.Authority.SetDown(true)
+	f.restartNode(3)
+	formers := &nodepb.FormerReplicaSet{
+		DiskId: uint64(f.disk.ID), ConfigurationVersion: f.disk.Configs[0].Version, Id: 1, Replicas: []*nodepb.FormerReplica{{Store: f.Nodes[3].Name, Address: f.Nodes[3].Name}},
+	}
+	f.Nodes[1].ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_SearchFormerReplicas{SearchFormerReplicas: &nodepb.SearchFormerReplicas{Sets: []*nodepb.FormerReplicaSet{formers}}}})
+	f.RunFor(time.Minute)
+	require.Equal(t, []uint64{1, 1}, []uint64{f.getReport(1).DamagedBlockCount, f.getReport(1).SearchedFormerSetID})
+}
+
+func TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty(t *testing.T) {
+	f := newFixture(t)
+	o := f.recoverTwice(4)
 	f.write(o, 2, 3)
 	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
 	for _, index := range []int{0, 3, 4} {

@@ -1,7 +1,6 @@
 package storetest_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 	"drainless/internal/store/wire"
-	"drainless/internal/testing/knownissue"
 )
 
 // snapshotRules has a scenario for each rule whose removal the simulation rarely detects.
@@ -222,17 +220,17 @@ func TestCorruptRetainedVersionIsRepaired(t *testing.T) {
 func TestCorruptVersionOfACutWithoutAQuorumDoesNotDegradeTheSegment(t *testing.T) {
 	f := newCustomFixture(t, storetest.Config{ConfigureNode: func(config *replica.Config) { config.ScrubBytesPerSecond = 1 << 20 }}, 16, 16)
 	f.overwriteSnapshot(f.coldStart("a"))
-	f.deleteSnapshot(1, 1, 2)
+	f.deleteSnapshot(1, 1)
 	require.Positive(t, f.Nodes[0].FileSystem.CorruptData(newBlock(1)))
+	require.Positive(t, f.Nodes[2].FileSystem.CorruptData(newBlock(1)))
 	f.RunFor(2 * time.Minute)
-	var violation error
-	if damagedBlockCount := f.getReport(0).DamagedBlockCount; damagedBlockCount != 0 {
-		violation = fmt.Errorf("node 0 reports %d damaged blocks, expected 0", damagedBlockCount)
-	}
-	f.deleteSnapshot(1, 0)
-	f.waitUntil(func() bool { return f.getReport(0).DamagedBlockCount == 0 })
+	require.Positive(t, f.getReport(0).DamagedBlockCount, "the cut still has a quorum")
+	require.Len(t, f.listCuts(0), 1)
+
+	f.deleteSnapshot(1, 2)
+	f.RunFor(2 * time.Minute)
+	require.Zero(t, f.getReport(0).DamagedBlockCount)
 	require.Equal(t, value(2), f.getStored(0, 0))
-	knownissue.ExpectFailure(t, "unknown-snapshot-keeps-disk-degraded", violation)
 }
 
 func TestLostIndexPagesUnderASnapshotAreCopied(t *testing.T) {

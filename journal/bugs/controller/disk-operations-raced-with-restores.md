@@ -22,7 +22,7 @@ Reading the code and using the commands found more:
 
 **Not fixed.** Both need a restore, and the simulation allows exactly these.
 
-- [A corrupt block](../store/unknown-snapshot-keeps-disk-degraded.md) that only one replica retains, for a cut that the others lack, keeps its segment degraded until that snapshot is deleted. A replica could drop such a cut on a peer's word, but a wrong word would lose a snapshot.
+- [A corrupt block](../store/unknown-snapshot-keeps-disk-degraded.md) that only one replica retained, for a cut that the others lacked, kept its segment degraded. That is since fixed.
 - [A limit](limit-outlasts-restore.md) that was first set after the backup stayed on the running VM until it moved or restarted.
 
 **Tests.** `TestDiskOperationsKeepThePromisesUnderEveryFault`, `TestLearnerCopiesFromSourcesWithDifferentUnconfirmedCuts`, `core/snapshot_test.go` and `test/storage/diskrace_test.go`.

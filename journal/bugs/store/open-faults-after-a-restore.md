@@ -7,7 +7,3 @@
 A node's tombstone keeps a late request from creating an empty founding member. An order that clears it must therefore name a version from which the disk may return, and the node must store that in place of the tombstone. No data is lost meanwhile, and a fourth node ends it.
 
 **Test.** `TestRestoredDiskGetsItsThirdReplicaOnTheNodeThatDeletedIt` is expected to fail.
-
-## `unknown-snapshot-keeps-disk-degraded` (K69)
-
-A replica reports only a count of damaged blocks, so the leader cannot leave out those of one cut. It could delete a cut that only one replica has, but a node sends no report for a replica without cuts, so a late report looks the same. Manifests make such cuts rarer: a snapshot that was ready is no longer unknown.

@@ -16,6 +16,7 @@ Both recoveries skipped to the same generation if the operator had given up ever
 
 - The leader never adopts or surveys it. It keeps such a replica until the segment has three voters, or needs the node as a learner.
 - Only a controller's token replaces it, and the node then discards its blocks, fence and grants. Hosts and peers take no token across the two.
+- It gives no block to the repair of the later one, whose versions may be the same. The first build missed that, and a test then repaired a block with the other recovery's data.
 - After a third restore the leader adopts the later recovery also if its version is lower. A survey then waits for the connected former replicas.
 
 **Cost.** `grant` 4, only for such segments, and the feature `recovery-times`. The order of two restores rests on the controllers' clocks. If those are wrong the earlier one wins, but the two are never mixed.
@@ -28,4 +29,4 @@ Both recoveries skipped to the same generation if the operator had given up ever
 | Take the recovery's grant number from the clock | The fence orders the two, but a dropped replica has none, and answers hosts with its higher version. |
 | Discard an abandoned replica at its first report | It may be the only data that is left. |
 
-**Tests.** `TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst` (12 histories) and `TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty`. It was not run on real processes.
+**Tests.** `TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst` (12 histories), `TestAbandonedRecoveryRepairsNoBlockOfTheLaterOne` and `TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty`. It was not run on real processes.

@@ -11,4 +11,6 @@ The hook's runner can then still report its end. A host that is safe by a cordon
 
 **Not covered.** The mark ends with the host's boot, so a host that crashes during its hook while no leader has the permit reports none. Machines without an agent store none. Until a host has reported, its store node does not count as down. The operator's confirmation still answers for these.
 
-**Tests.** `TestRestoreAdoptsTheHookThatItsRecordsLack`, `TestRestoreKeepsEveryHostThatWasSafeCordoned`.
+The first case is `restore-forgets-permit-after-reboot`. An agent has no state that outlasts a boot, so that host reports what one reports that has merely crashed. Cordoning every host that has rebooted since the backup would leave no host in service after a power cut. A fix needs a durable directory on each host.
+
+**Tests.** `TestRestoreKeepsThePermitOfAHostThatRebootsBeforeItReports` is expected to fail. `TestRestoreAdoptsTheHookThatItsRecordsLack`, `TestRestoreKeepsEveryHostThatWasSafeCordoned`.

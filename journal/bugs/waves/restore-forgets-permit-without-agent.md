@@ -6,4 +6,6 @@
 
 **Why it is open.** Store nodes and controllers would need a stored mark and its echo in their protocols. That was not attempted, for lack of time to test it beside 0.4.0.
 
+Counting every machine without an agent as down after a restore needs no mark, but two such machines then block every drain, and no command could end that.
+
 **Test.** `TestRestoreKeepsThePermitOfAMachineWithoutAnAgent` is expected to fail.

@@ -168,3 +168,18 @@ func TestRestoreKeepsThePermitOfAMachineWithoutAnAgent(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "restore-forgets-permit-without-agent", violation)
 }
+
+func TestRestoreKeepsThePermitOfAHostThatRebootsBeforeItReports(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	backup := c.TakeSnapshot()
+	c.StartHook()
+	c.Term = nil
+	c.Hosts[0].Reboot(0)
+	c.RestoreEtcd(backup)
+	c.Sleep(10 * time.Second)
+	var violation error
+	if !c.GetHost("host-0").IsCordoned {
+		violation = errors.New("host-0 takes VMs, and its hook may order another reboot")
+	}
+	knownissue.ExpectFailure(t, "restore-forgets-permit-after-reboot", violation)
+}
