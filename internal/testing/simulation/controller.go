@@ -190,6 +190,9 @@ func (c *controller) SendToHost(id core.Session, command *nodepb.HostCommand) {
 		}
 		c.sentCommands = append(c.sentCommands[max(0, len(c.sentCommands)-retainedCommandCount):], sentCommand{s.name, command})
 		s.sendOrdered(&s.downlinkTime, func() { s.agent.run(func() { s.agent.handleCommand(s, command) }) })
+		if command.GetStop() != nil {
+			c.faults.stopArrivalTime = max(c.faults.stopArrivalTime, s.downlinkTime)
+		}
 	})
 }
 

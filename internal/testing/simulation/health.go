@@ -22,27 +22,28 @@ const (
 	healthSampleInterval = time.Second
 )
 
-// completedVersions has the latest completed write of each hot block.
-type completedVersions [hotBlockCount]vdisk.Version
-
+// completionSample has the latest completed write of each hot block.
 type completionSample struct {
 	time     time.Duration
-	versions completedVersions
+	versions [hotBlockCount]vdisk.Version
 }
 
-func (m *membershipOracle) listCompletedVersions() (versions completedVersions) {
+func (m *membershipOracle) sampleCompletions() completionSample {
+	sample := completionSample{time: m.world.Now()}
 	for index := range m.blocks {
-		versions[index] = m.blocks[index].completed
+		sample.versions[index] = m.blocks[index].completed
 	}
-	return versions
+	return sample
 }
 
-// checkVotersHave requires versions of each running voter of the segments that isSelected accepts. claim is what the controller has said.
-func (w *world) checkVotersHave(versions completedVersions, claim string, isSelected func(config *vdisk.SegmentConfig, voter string) bool) {
-	if len(w.members.segments) < w.getSegmentCount() {
+// checkVotersHave requires the writes of sample of each running voter that isSelected accepts. claim is what the controller has said.
+// A later recovery replaces those writes, so a voter with its seal may lack both them and its rewrites, which are too recent to require.
+func (w *world) checkVotersHave(sample completionSample, claim string, isSelected func(config *vdisk.SegmentConfig, voter string) bool) {
+	if len(w.members.segments) < w.getSegmentCount() || w.members.recoveryTime >= sample.time {
 		return
 	}
-	for index, version := range versions {
+	w.incrementCount("health.compared")
+	for index, version := range sample.versions {
 		location := w.getLayout().LocateRange(w.members.getDiskBlock(index), 1)
 		config := &w.members.getSegment(uint32(location.SegmentIndex)).latest
 		for _, member := range config.Members {
@@ -59,11 +60,11 @@ func (w *world) checkVotersHave(versions completedVersions, claim string, isSele
 	}
 }
 
-// checkHealthyReplicas requires that every voter has versions, unless a segment is degraded.
-func (w *world) checkHealthyReplicas(versions completedVersions) {
+// checkHealthyReplicas requires that every voter has the writes of sample, unless a segment is degraded.
+func (w *world) checkHealthyReplicas(sample completionSample) {
 	if w.controller.core != nil && w.controller.core.GetClusterStatus().DegradedSegmentCount == 0 {
 		w.incrementCount("health.checked")
-		w.checkVotersHave(versions, "no segment is degraded", func(*vdisk.SegmentConfig, string) bool { return true })
+		w.checkVotersHave(sample, "no segment is degraded", func(*vdisk.SegmentConfig, string) bool { return true })
 	}
 }
 
@@ -77,16 +78,16 @@ func (w *world) sampleHealth() {
 		samples = samples[1:]
 	}
 	if len(samples) > 0 && samples[0].time+reportDelay <= w.Now() {
-		w.checkHealthyReplicas(samples[0].versions)
+		w.checkHealthyReplicas(samples[0])
 	}
-	samples = append(samples, completionSample{w.Now(), w.members.listCompletedVersions()})
+	samples = append(samples, w.members.sampleCompletions())
 	w.members.completionSamples = samples
 }
 
-// checkPermit requires that the other voters of the segments of permitted have versions, which completed before the request for the permit.
-func (w *world) checkPermit(permitted *storetest.Node, versions completedVersions) {
+// checkPermit requires that the other voters of the segments of permitted have the writes of sample, which precedes the request for the permit.
+func (w *world) checkPermit(permitted *storetest.Node, sample completionSample) {
 	w.incrementCount("health.permit-checked")
-	w.checkVotersHave(versions, permitted.Name+" may stop", func(config *vdisk.SegmentConfig, voter string) bool {
+	w.checkVotersHave(sample, permitted.Name+" may stop", func(config *vdisk.SegmentConfig, voter string) bool {
 		return voter != permitted.Name && slices.ContainsFunc(config.Members[:], func(member vdisk.Member) bool { return member.Node == permitted.Name })
 	})
 }
@@ -121,9 +122,9 @@ func (w *world) stopPermittedStores() {
 	w.requestHeartbeats()
 	w.RunFor(heartbeatInterval / 2)
 	for _, index := range w.Random.Perm(len(w.Nodes)) {
-		node, versions := w.Nodes[index], w.members.listCompletedVersions()
+		node, sample := w.Nodes[index], w.members.sampleCompletions()
 		if node.IsRunning() && w.setMaintenance(node, time.Hour) {
-			w.checkPermit(node, versions)
+			w.checkPermit(node, sample)
 			stopped = append(stopped, node)
 		}
 		w.RunFor(w.DrawDuration(0, 20*time.Millisecond))

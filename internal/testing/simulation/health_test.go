@@ -48,11 +48,11 @@ func (w *world) lagBehindHandoff() {
 		w.network.removeCut(cut)
 	}
 	for w.RunFor(2*time.Second + maxUnreportedLag); w.Now() < endTime+time.Second && !w.hasFailed(); w.RunFor(time.Second) {
-		w.checkHealthyReplicas(w.members.listCompletedVersions())
+		w.checkHealthyReplicas(w.members.sampleCompletions())
 	}
 	w.Network.Filter = filterPacket
 	w.waitUntil("no segment is degraded", w.isFullyReplicated)
-	w.checkHealthyReplicas(w.members.listCompletedVersions())
+	w.checkHealthyReplicas(w.members.sampleCompletions())
 }
 
 // releaseAfterShortCut requests maintenances just after a voter has missed the last writes of an epoch, which nothing has shown yet.
@@ -98,6 +98,6 @@ func TestHealthAndPermitsHaveEvidence(t *testing.T) {
 			counts[name] += count
 		}
 	}
-	require.Positive(t, counts["health.checked"])
+	require.Positive(t, counts["health.compared"])
 	require.Positive(t, counts["health.stopped"])
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/engine"
@@ -21,6 +22,8 @@ type membershipOracle struct {
 	world    *world
 	segments []*segmentHistory
 	blocks   [hotBlockCount]blockHistory
+	// recoveryTime is that of the latest collect of a recovery.
+	recoveryTime time.Duration
 	// completionSamples belongs to sampleHealth.
 	completionSamples []completionSample
 }
@@ -76,6 +79,9 @@ func (m *membershipOracle) drawLatestConfig() *vdisk.SegmentConfig {
 
 // recordRequest takes the configuration of a request to a node.
 func (m *membershipOracle) recordRequest(request *wire.Message) {
+	if request.Kind == wire.KindCollect {
+		m.recoveryTime = m.world.Now()
+	}
 	if request.Context != nil && !bytes.Equal(request.Context.Config, m.getSegment(request.Segment).tokens[request.ConfigVersion]) {
 		m.recordToken(request.Context.Config)
 	}

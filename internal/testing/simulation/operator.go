@@ -266,6 +266,8 @@ func (w *world) findLeak() string {
 	switch {
 	case len(w.network.cuts) > 0 || len(w.streams) > 0 || w.faults.lastingCount > 0:
 		return "a partition, a stream or a store's fault remains"
+	case w.Now() <= w.faults.stopArrivalTime:
+		return "a stop is on its way"
 	case w.waves.isActive:
 		return "a wave or a cordon remains"
 	case !w.isFullyReplicated():

@@ -61,6 +61,8 @@ type faultState struct {
 	lastCommitCorruptionEndTime time.Duration
 
 	mayLoseGuest, hasWrongConfirmation bool
+	// stopArrivalTime is when the last stop reaches its host. Restored records may not know of it.
+	stopArrivalTime time.Duration
 	storeFaultState
 	// interruptionEndTime is the time until which a command to a store may trigger interruptRemoval.
 	interruptionEndTime time.Duration

@@ -26,8 +26,8 @@ type waveRunner struct {
 	// isActive lasts until every host is in service again.
 	isActive bool
 	endTime  time.Duration
-	// startVersions had completed at the start of the wave.
-	startVersions completedVersions
+	// startSample is from the start of the wave.
+	startSample completionSample
 	// claimID is repeated until it has an answer.
 	claimID uint64
 	hooks   []*hook
@@ -73,7 +73,7 @@ func (r *waveRunner) startWave() {
 	if r.callAPI("start a wave", func(leader *core.Core) error { return getError(leader.StartWave(request)) }) {
 		r.incrementCount("wave.started")
 		r.isActive, r.endTime = true, r.Now()+r.DrawDuration(0, maxWaveDuration)
-		if r.startVersions = r.members.listCompletedVersions(); r.profile.sharesMachines {
+		if r.startSample = r.members.sampleCompletions(); r.profile.sharesMachines {
 			r.endTime += replica.CompareDelay // A permit waits for the comparisons that follow the drain.
 		}
 	}
@@ -139,7 +139,7 @@ func (r *waveRunner) runHook(k *hook) {
 	for _, node := range r.listStoresOnMachine(h) {
 		if !k.wasConfirmedDown {
 			r.incrementCount("wave.store-permit")
-			r.checkPermit(node, r.startVersions)
+			r.checkPermit(node, r.startSample)
 		}
 	}
 	r.Schedule(r.drawFaultDuration(), func() {
