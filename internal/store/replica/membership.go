@@ -199,7 +199,7 @@ func (s *segment) prepareJoin(config *vdisk.SegmentConfig, index int) (metadata,
 	switch {
 	case index == vdisk.LearnerIndex:
 		next.phase = phaseLearning
-	case isFounding || hasNoOtherSeed || testhook.IsMutated(testhook.VoteBeforeRebuild):
+	case isFounding || hasNoOtherSeed && (!s.hasRetiredBlocks || !config.IsSeed(index)) || testhook.IsMutated(testhook.VoteBeforeRebuild):
 		next.phase, next.wasComplete, next.hasLostCommits = phaseVoting, true, false
 	case config.RecoveryGrant != 0:
 		next.phase = phaseSeeding

@@ -299,6 +299,42 @@ func TestLearnerThatStartsAgainForACutKeepsTheLastIntactCopy(t *testing.T) {
 	}
 }
 
+func TestGenerationHasTheRetiredBlocksOfItsSeed(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		const lastBlock = 3*engine.ChunkBlocks - 1
+		f := newCustomFixture(t, storetest.Config{}, lastBlock+1, lastBlock+1)
+		o := f.coldStart("a")
+		f.write(o, 2, 5)
+		f.overwriteSnapshot(o)
+		f.write(o, 1, 3)
+		f.write(o, 2, 0)
+		f.write(o, lastBlock, 4)
+		f.RunFor(3 * quietPeriod)
+		f.hold(func(packet *storetest.Packet) bool { return packet.Message.Kind == wire.KindPullSettled })
+		f.Nodes[2].Crash()
+		require.NoError(t, f.Nodes[2].FileSystem.Remove("superblock"))
+		f.Nodes[2].Start()
+		retiredKey := f.disk.GetKey(0).GetRetired()
+		f.waitUntil(func() bool { return f.Nodes[2].Engine.GetLiveBytes(retiredKey) > 0 })
+		f.write(o, 1, 6)
+		f.RunFor(quietPeriod)
+		o.host.Crash()
+		f.wipeNode(0)
+		f.wipeNode(1)
+		f.recoverSegment(0b001, 2, 0, 1)
+		if f.resumeRepair(); isRestarted {
+			f.waitUntil(func() bool { return f.getStored(2, 0) == 2 })
+			f.restartNode(2)
+		}
+		f.waitForRebuild()
+		o = f.coldStart("b")
+		f.requireEveryPairReads(o, 0, 2, 6)
+		f.requireEveryPairReads(o, lastBlock, 4)
+		f.requireLostRange(o, 2)
+		require.NotContains(t, f.Nodes[2].Engine.ListSegments(), retiredKey)
+	}
+}
+
 func TestDiscardedBlocksCountAsHeldByTheirSnapshot(t *testing.T) {
 	f := newFixture(t)
 	o := f.coldStart("a")
