@@ -28,8 +28,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type BackupServiceClient interface {
-	// Any controller answers this while etcd has a quorum. All pages of one
-	// revision must be read before etcd compacts it.
+	// Any controller answers this while etcd has a quorum. While the records are closed, a page has
+	// a problem, and `controller backup` fails. All pages of one revision must be read before etcd compacts it.
 	ExportRecords(ctx context.Context, in *ExportRecordsRequest, opts ...grpc.CallOption) (*RecordPage, error)
 }
 
@@ -55,8 +55,8 @@ func (c *backupServiceClient) ExportRecords(ctx context.Context, in *ExportRecor
 // All implementations must embed UnimplementedBackupServiceServer
 // for forward compatibility.
 type BackupServiceServer interface {
-	// Any controller answers this while etcd has a quorum. All pages of one
-	// revision must be read before etcd compacts it.
+	// Any controller answers this while etcd has a quorum. While the records are closed, a page has
+	// a problem, and `controller backup` fails. All pages of one revision must be read before etcd compacts it.
 	ExportRecords(context.Context, *ExportRecordsRequest) (*RecordPage, error)
 	mustEmbedUnimplementedBackupServiceServer()
 }

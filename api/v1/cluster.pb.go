@@ -319,6 +319,7 @@ type ClusterStatus struct {
 	// Segments that are not known to have three complete, responsive replicas in three failure domains.
 	DegradedSegmentCount uint32 `protobuf:"varint,16,opt,name=degraded_segment_count,json=degradedSegmentCount,proto3" json:"degraded_segment_count,omitempty"`
 	// Those of degraded_segment_count with no known problem, of which a store node has yet to report to a new leader.
+	// `cluster status` and the metrics show them apart from the degraded ones.
 	UnreportedSegmentCount uint32 `protobuf:"varint,148,opt,name=unreported_segment_count,json=unreportedSegmentCount,proto3" json:"unreported_segment_count,omitempty"`
 	// Segments whose requests wait, because too few replicas can take them.
 	WaitingSegmentCount uint32 `protobuf:"varint,24,opt,name=waiting_segment_count,json=waitingSegmentCount,proto3" json:"waiting_segment_count,omitempty"`

@@ -517,12 +517,11 @@ type GrantDiskResponse struct {
 	Grant    []byte   `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	Segments [][]byte `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
 	// As in DiskAssignment.
-	PreviousStoreState []byte `protobuf:"bytes,4,opt,name=previous_store_state,json=previousStoreState,proto3" json:"previous_store_state,omitempty"`
-	ExactStoreState    []byte `protobuf:"bytes,10,opt,name=exact_store_state,json=exactStoreState,proto3" json:"exact_store_state,omitempty"`
-	MergedStoreState   []byte `protobuf:"bytes,11,opt,name=merged_store_state,json=mergedStoreState,proto3" json:"merged_store_state,omitempty"`
-	GrantNumber        uint32 `protobuf:"varint,5,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	ExactStoreState  []byte `protobuf:"bytes,10,opt,name=exact_store_state,json=exactStoreState,proto3" json:"exact_store_state,omitempty"`
+	MergedStoreState []byte `protobuf:"bytes,11,opt,name=merged_store_state,json=mergedStoreState,proto3" json:"merged_store_state,omitempty"`
+	GrantNumber      uint32 `protobuf:"varint,5,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GrantDiskResponse) Reset() {
@@ -572,13 +571,6 @@ func (x *GrantDiskResponse) GetGrant() []byte {
 func (x *GrantDiskResponse) GetSegments() [][]byte {
 	if x != nil {
 		return x.Segments
-	}
-	return nil
-}
-
-func (x *GrantDiskResponse) GetPreviousStoreState() []byte {
-	if x != nil {
-		return x.PreviousStoreState
 	}
 	return nil
 }
@@ -1546,16 +1538,15 @@ const file_api_v1_disk_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x14\n" +
 	"\x12DeleteDiskResponse\"&\n" +
 	"\x10GrantDiskRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x9c\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xf0\x01\n" +
 	"\x11GrantDiskResponse\x12&\n" +
 	"\x04disk\x18\x01 \x01(\v2\x12.drainless.v1.DiskR\x04disk\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\fR\x05grant\x12\x1a\n" +
-	"\bsegments\x18\x03 \x03(\fR\bsegments\x120\n" +
-	"\x14previous_store_state\x18\x04 \x01(\fR\x12previousStoreState\x12*\n" +
+	"\bsegments\x18\x03 \x03(\fR\bsegments\x12*\n" +
 	"\x11exact_store_state\x18\n" +
 	" \x01(\fR\x0fexactStoreState\x12,\n" +
 	"\x12merged_store_state\x18\v \x01(\fR\x10mergedStoreState\x12!\n" +
-	"\fgrant_number\x18\x05 \x01(\rR\vgrantNumber\"\x9a\x01\n" +
+	"\fgrant_number\x18\x05 \x01(\rR\vgrantNumberJ\x04\b\x04\x10\x05\"\x9a\x01\n" +
 	"\x15RenewDiskGrantRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12!\n" +
 	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12/\n" +

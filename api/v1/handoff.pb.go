@@ -824,7 +824,7 @@ type DiskImpact struct {
 	RequestCount uint64 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// Requests that took over 200 ms.
 	SlowRequestCount uint64 `protobuf:"varint,5,opt,name=slow_request_count,json=slowRequestCount,proto3" json:"slow_request_count,omitempty"`
-	// Absent if the source has release e5a5bb6.
+	// Absent in an attempt that release e5a5bb6 has stored.
 	Baseline *DiskBaseline `protobuf:"bytes,6,opt,name=baseline,proto3" json:"baseline,omitempty"`
 	// On the host where the VM runs after the attempt, without what AttemptMetrics has.
 	BystanderImpact *BystanderImpact `protobuf:"bytes,7,opt,name=bystander_impact,json=bystanderImpact,proto3" json:"bystander_impact,omitempty"`

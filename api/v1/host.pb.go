@@ -41,7 +41,7 @@ type Host struct {
 	Labels         map[string]string `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The networks to which it can connect a NIC.
 	Networks []string `protobuf:"bytes,40,rep,name=networks,proto3" json:"networks,omitempty"`
-	// Empty while the host is disconnected, and from an agent of the previous release.
+	// Empty while the host is disconnected.
 	NetworkStatuses []*NetworkStatus `protobuf:"bytes,80,rep,name=network_statuses,json=networkStatuses,proto3" json:"network_statuses,omitempty"`
 	MemoryBytes     uint64           `protobuf:"varint,11,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	CpuCount        uint32           `protobuf:"varint,12,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`

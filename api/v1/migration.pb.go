@@ -121,7 +121,7 @@ type Migration struct {
 	// While the attempt is open: the last report of the source.
 	Phase     HandoffPhase `protobuf:"varint,13,opt,name=phase,proto3,enum=drainless.v1.HandoffPhase" json:"phase,omitempty"`
 	SentBytes uint64       `protobuf:"varint,14,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	// Absent in the first second, from the pause on, and with a source of release e5a5bb6.
+	// Absent in the first second, and from the pause on.
 	Progress *PrecopyProgress `protobuf:"bytes,120,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Absent until the source reports, and if it never does.
 	Result *AttemptResult `protobuf:"bytes,15,opt,name=result,proto3" json:"result,omitempty"`

@@ -10,7 +10,8 @@
 // GetLeader with UNAVAILABLE. A mutation carries a random request_id, and a
 // repeated request_id has no second effect, so any call may be retried. The calls
 // of a disk copy have none: a repeated GrantDisk only supersedes the unused grant
-// of the first, and RenewDiskGrant and ReleaseDisk are idempotent.
+// of the first, and RenewDiskGrant and ReleaseDisk are idempotent. So is ReconcileCluster,
+// which applies its code only once. A repeated RevokeCertificates also revokes those issued meanwhile.
 // The Go package drainless/client does all of that for its caller.
 //
 // Errors: INVALID_ARGUMENT for bad input, NOT_FOUND, ALREADY_EXISTS,

@@ -10,7 +10,8 @@
 // GetLeader with UNAVAILABLE. A mutation carries a random request_id, and a
 // repeated request_id has no second effect, so any call may be retried. The calls
 // of a disk copy have none: a repeated GrantDisk only supersedes the unused grant
-// of the first, and RenewDiskGrant and ReleaseDisk are idempotent.
+// of the first, and RenewDiskGrant and ReleaseDisk are idempotent. So is ReconcileCluster,
+// which applies its code only once. A repeated RevokeCertificates also revokes those issued meanwhile.
 // The Go package drainless/client does all of that for its caller.
 //
 // Errors: INVALID_ARGUMENT for bad input, NOT_FOUND, ALREADY_EXISTS,
@@ -113,7 +114,7 @@ type OperatorServiceClient interface {
 	UpdateDisk(ctx context.Context, in *UpdateDiskRequest, opts ...grpc.CallOption) (*Disk, error)
 	DeleteDisk(ctx context.Context, in *DeleteDiskRequest, opts ...grpc.CallOption) (*DeleteDiskResponse, error)
 	// Gives the caller the next grant of a disk that is not in use, for an import or
-	// an export. Any later grant, such as that of a VM's start, fences it.
+	// an export. Any later grant fences it. A VM's start is refused during an import, and fences an export.
 	GrantDisk(ctx context.Context, in *GrantDiskRequest, opts ...grpc.CallOption) (*GrantDiskResponse, error)
 	// The holder of that grant calls it every second. It fails once the disk is deleted or the grant superseded.
 	RenewDiskGrant(ctx context.Context, in *RenewDiskGrantRequest, opts ...grpc.CallOption) (*RenewDiskGrantResponse, error)
@@ -830,7 +831,7 @@ type OperatorServiceServer interface {
 	UpdateDisk(context.Context, *UpdateDiskRequest) (*Disk, error)
 	DeleteDisk(context.Context, *DeleteDiskRequest) (*DeleteDiskResponse, error)
 	// Gives the caller the next grant of a disk that is not in use, for an import or
-	// an export. Any later grant, such as that of a VM's start, fences it.
+	// an export. Any later grant fences it. A VM's start is refused during an import, and fences an export.
 	GrantDisk(context.Context, *GrantDiskRequest) (*GrantDiskResponse, error)
 	// The holder of that grant calls it every second. It fails once the disk is deleted or the grant superseded.
 	RenewDiskGrant(context.Context, *RenewDiskGrantRequest) (*RenewDiskGrantResponse, error)

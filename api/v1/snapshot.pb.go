@@ -29,7 +29,7 @@ const (
 	SnapshotState_SNAPSHOT_STATE_UNSPECIFIED SnapshotState = 0
 	SnapshotState_SNAPSHOT_STATE_CREATING    SnapshotState = 1
 	SnapshotState_SNAPSHOT_STATE_READY       SnapshotState = 2
-	// One of its disks was recovered with RecoverDisk, or is deleted. Only the others can be read.
+	// One of its disks was recovered with RecoverDisk, or restored records lack it or predate its deletion. Only the others can be read.
 	SnapshotState_SNAPSHOT_STATE_DAMAGED SnapshotState = 3
 	// Store nodes have it, and the records do not, as after their restore. It can only be deleted.
 	SnapshotState_SNAPSHOT_STATE_UNKNOWN SnapshotState = 4

@@ -133,7 +133,7 @@ type Vm struct {
 	CreateUnixNs   int64  `protobuf:"varint,10,opt,name=create_unix_ns,json=createUnixNs,proto3" json:"create_unix_ns,omitempty"`
 	// Where it runs or last ran. Empty if it never has.
 	LastHost string `protobuf:"bytes,11,opt,name=last_host,json=lastHost,proto3" json:"last_host,omitempty"`
-	// It is cold-started whenever it is lost.
+	// It is cold-started whenever it is lost, unless that precedes a confirmation of the records.
 	AutoRestart bool `protobuf:"varint,12,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
 	// At most 32. A key has up to 63 letters, digits and "._/-", and a value up to 256 bytes.
 	Labels map[string]string `protobuf:"bytes,130,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -852,7 +852,7 @@ type StopVmRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Kill the VMM. Otherwise the guest is asked to shut down. Only an agent of 58714f6 kills it, after 10 s.
+	// Kill the VMM. Otherwise the guest is asked to shut down.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// Return once the VM has stopped, or with ABORTED after timeout_ns.
 	Wait bool `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
@@ -1121,7 +1121,7 @@ type ControlGuestRequest struct {
 	RequestId uint64                 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// GUEST_ACTION_READ_CONSOLE may omit the text before this offset, unless the log ends earlier.
 	ConsoleOffset uint64 `protobuf:"varint,4,opt,name=console_offset,json=consoleOffset,proto3" json:"console_offset,omitempty"`
-	// For GUEST_ACTION_WRITE_CONSOLE, at most 4,096 bytes.
+	// For GUEST_ACTION_WRITE_CONSOLE, at most 4,096 bytes. One call takes at most 256 of them: see GuestStatus.accepted_input_bytes.
 	ConsoleInput  []byte `protobuf:"bytes,5,opt,name=console_input,json=consoleInput,proto3" json:"console_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -171,7 +171,14 @@ func (g *Gateway) Run(ctx context.Context) error {
 			// The leader takes no link until it has marked the records. The reconnects of a large fleet would keep it from finishing.
 			g.contactTime.Store(new(time.Now()))
 		}
-		if leadership.Name != "" {
+		if leadership.Name != "" && !leadership.TakesPositionReports {
+			// The stored key of an earlier release also has this form, until the next election.
+			if isLive {
+				g.refusalLog.Do(func() {
+					g.config.Logger.Error("refusing the leader", "cause", feature.NewOldReleaseError("controller "+leadership.Name))
+				})
+			}
+		} else if leadership.Name != "" {
 			err := g.runLink(ctx, leadership, termChanged)
 			if status.Code(err) == codes.FailedPrecondition {
 				return fmt.Errorf("the leader refuses this controller: %s", status.Convert(err).Message())

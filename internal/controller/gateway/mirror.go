@@ -118,7 +118,6 @@ func (m *hostMirror) applyNetworkStatuses(statuses []*apiv1.NetworkStatus) error
 }
 
 func (m *hostMirror) applyCopy(report *nodepb.CopyReport) {
-	report.IsDroppedByRestart = nodepb.UpgradeDroppedFlag(report.IsDroppedByRestart, report.Reason)
 	if report.State != nodepb.CopyState_COPY_STATE_UNSPECIFIED || report.HasEndedHere || report.HasExitingVmm || report.HasDamagedRecord ||
 		len(report.UnacknowledgedPeers) > 0 || report.IsDroppedByRestart {
 		m.copies[report.VmId] = report

@@ -13,7 +13,7 @@ func TestReleaseMarkHasItsOwnSizeLimit(t *testing.T) {
 	for runnerBytes, isAccepted := range map[int]bool{500: true, maxDescriptionBytes: false} {
 		hello := &nodepb.HostHello{
 			HandoffAddress: "host:1", FailureDomain: strings.Repeat("d", maxDescriptionBytes-40),
-			ReleaseMark: &nodepb.ReleaseMark{HookRunner: strings.Repeat("r", runnerBytes)},
+			ReleaseMark: &nodepb.ReleaseMark{Permit: make([]byte, runnerBytes)},
 		}
 		var mirror hostMirror
 		_, err := mirror.apply(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
@@ -22,6 +22,6 @@ func TestReleaseMarkHasItsOwnSizeLimit(t *testing.T) {
 			continue
 		}
 		require.NoError(t, err)
-		require.Len(t, mirror.buildHello().GetHostMessage().GetHello().GetReleaseMark().GetHookRunner(), runnerBytes)
+		require.Len(t, mirror.buildHello().GetHostMessage().GetHello().GetReleaseMark().GetPermit(), runnerBytes)
 	}
 }

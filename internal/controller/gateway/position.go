@@ -56,7 +56,7 @@ func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
 	s.mutex.Unlock()
 	// Only the leader knows whether its records are still unused.
 	mayDisprove := report.HasData && link.leadership.GetLineage().GetIsUnused()
-	if link.leadership.GetTakesPositionReports() && (report.IsStore || mayDisprove || err != nil && link.getBacklog() < hostReplayBacklog) {
+	if report.IsStore || mayDisprove || err != nil && link.getBacklog() < hostReplayBacklog {
 		link.send(s.addIdentity(&relay.Envelope{Body: &relay.Envelope_PositionReport{PositionReport: report}}))
 	}
 	if err != nil {
@@ -67,7 +67,7 @@ func (s *session[Message, Command]) checkPosition(link *leaderLink) error {
 
 // advancePosition returns the position for the answer to a heartbeat, or nil. link has passed checkPosition.
 func (s *session[Message, Command]) advancePosition(link *leaderLink) *nodepb.LogPosition {
-	if link == nil || !s.expectsPosition {
+	if link == nil {
 		return nil
 	}
 	position := link.witnessedPosition.Load()
@@ -87,9 +87,7 @@ func (g *Gateway) SetFollowedPosition(position *nodepb.LogPosition) {
 }
 
 // takesHellos is false while the leader's records are closed.
-func (l *leaderLink) takesHellos() bool {
-	return !l.leadership.GetTakesPositionReports() || l.witnessedPosition.Load() != nil
-}
+func (l *leaderLink) takesHellos() bool { return l.witnessedPosition.Load() != nil }
 
 func (g *Gateway) applyWitnessedPosition(link *leaderLink, position *nodepb.LogPosition) {
 	if link.witnessedPosition.Store(position); position.RecordsId != 0 {

@@ -8,8 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"drainless/internal/controller/record"
-	"drainless/internal/controller/relay"
 	"drainless/internal/rpc/nodepb"
 )
 
@@ -49,7 +47,7 @@ func TestReplayedReportKeepsEveryFieldOfItsState(t *testing.T) {
 	require.Empty(t, listReports(reports))
 }
 
-func TestOnlyALeaderThatTakesThemGetsPackedReports(t *testing.T) {
+func TestEachLeaderGetsPackedReports(t *testing.T) {
 	steady := []*nodepb.SegmentReport{
 		{DiskId: 7, Index: 1, ConfigurationVersion: 3, IsVoting: true, LiveBytes: 4096},
 		{DiskId: 1 << 63, Index: 15, ConfigurationVersion: 1 << 31, IsVoting: true},
@@ -61,12 +59,13 @@ func TestOnlyALeaderThatTakesThemGetsPackedReports(t *testing.T) {
 		Address: "store:1", Position: &nodepb.StorePosition{}, Segments: []*nodepb.SegmentReport{steady[1], behind, steady[0]},
 	}}}
 	// The first leader gets the node's own Hello, and the others a replay.
-	for _, takesPacked := range []bool{true, false, true} {
-		link := &leaderLink{ctx: t.Context(), queue: make(chan *relay.Envelope, 2), leadership: &record.Leadership{TakesSteadySegments: takesPacked}}
+	for range 2 {
+		link := newOpenLink(t)
 		g.link.Store(link)
 		require.NoError(t, s.relayMessage(message))
+		require.NotNil(t, (<-link.queue).GetPositionReport())
 		hello := (<-link.queue).GetStoreMessage().GetHello()
-		require.Equal(t, takesPacked, len(hello.SteadySegments) > 0)
+		require.NotEmpty(t, hello.SteadySegments)
 		require.True(t, proto.Equal(&nodepb.StoreHello{Segments: append([]*nodepb.SegmentReport{behind}, steady...)}, &nodepb.StoreHello{Segments: slices.Collect(hello.IterateReports())}))
 		message = &nodepb.StoreMessage{Body: &nodepb.StoreMessage_Heartbeat{Heartbeat: &nodepb.StoreHeartbeat{}}}
 	}

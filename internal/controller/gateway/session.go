@@ -50,9 +50,7 @@ type session[Message, Command any] struct {
 	role        pki.Role
 	certificate pki.CertificateID
 	stamp       int64
-	// expectsPosition is false for a node of an earlier release, which would take the position for a command.
-	expectsPosition bool
-	canWitness      bool
+	canWitness  bool
 	// position is what the node remembers of the records.
 	position nodelink.PositionTracker
 	stream   grpc.BidiStreamingServer[Message, Command]
@@ -86,7 +84,8 @@ func serveNode[Message, Command any](g *Gateway, role pki.Role, stream grpc.Bidi
 	defer cancel(nil)
 	s := &session[Message, Command]{gateway: g, node: identity.Name, role: role, stamp: nodelink.GetStamp(ctx), stream: stream, cancel: cancel, mirror: state}
 	s.certificate = transport.GetPeerCertificate(ctx)
-	s.expectsPosition, s.canWitness = s.position.RecordStream(ctx), nodelink.CanWitness(ctx)
+	s.position.RecordStream(ctx)
+	s.canWitness = nodelink.CanWitness(ctx)
 	if err := g.addSession(s, &s.id); err != nil {
 		g.refusalLog.Do(func() { g.config.Logger.Warn("refusing a node", "node", s.node, "error", err) })
 		return err
@@ -174,9 +173,6 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	if hello != nil {
 		s.helloCount++
 		hello.Stamp, hello.HelloNumber = s.stamp, s.helloCount
-		if storeHello := hello.GetStoreMessage().GetHello(); storeHello != nil && !link.leadership.GetTakesSteadySegments() {
-			storeHello.UnpackReports()
-		}
 		link.send(s.addIdentity(hello))
 	}
 	if envelope != nil {

@@ -15,6 +15,13 @@ import (
 
 var heartbeat = &nodepb.HostMessage{Body: &nodepb.HostMessage_Heartbeat{Heartbeat: &nodepb.HostHeartbeat{}}}
 
+// newOpenLink returns a link whose leader takes Hellos.
+func newOpenLink(t *testing.T) *leaderLink {
+	link := newLeaderLink(t.Context(), nil)
+	link.witnessedPosition.Store(&nodepb.LogPosition{})
+	return link
+}
+
 func connectHost(t *testing.T, g *Gateway, results ...*apiv1.AttemptResult) *session[nodepb.HostMessage, nodepb.HostCommand] {
 	// With isSending set, the answers to heartbeats stay in commands.
 	s := &session[nodepb.HostMessage, nodepb.HostCommand]{gateway: g, mirror: &hostMirror{}, isSending: true}
@@ -25,7 +32,7 @@ func connectHost(t *testing.T, g *Gateway, results ...*apiv1.AttemptResult) *ses
 func TestOnlyIdleHostsWaitForABackloggedLeader(t *testing.T) {
 	g := New(Config{})
 	idle, active := connectHost(t, g), connectHost(t, g)
-	link := &leaderLink{ctx: t.Context(), queue: make(chan *relay.Envelope, maxQueuedEnvelopes)}
+	link := newOpenLink(t)
 	g.link.Store(link)
 	const backlog = hostReplayBacklog + 1
 	for range backlog {
@@ -47,7 +54,7 @@ func TestOnlyIdleHostsWaitForABackloggedLeader(t *testing.T) {
 
 // newLinkedGateway returns a gateway whose leader reads nothing.
 func newLinkedGateway(t *testing.T) (*Gateway, *leaderLink) {
-	g, link := New(Config{}), newLeaderLink(t.Context(), nil)
+	g, link := New(Config{}), newOpenLink(t)
 	g.link.Store(link)
 	return g, link
 }
@@ -88,10 +95,9 @@ func TestReplayedHelloReportsACopyThatAnAgentRestartDropped(t *testing.T) {
 		laterReport   *nodepb.CopyReport
 		expectedCount int
 	}{
-		"no later report":           {nil, 1},
-		"repeated report":           {dropped, 1},
-		"report of release e5a5bb6": {&nodepb.CopyReport{VmId: 1, GrantNumber: 2, Reason: "the agent restarted"}, 1},
-		"a later copy has moved":    {&nodepb.CopyReport{VmId: 1, GrantNumber: 3}, 0},
+		"no later report":        {nil, 1},
+		"repeated report":        {dropped, 1},
+		"a later copy has moved": {&nodepb.CopyReport{VmId: 1, GrantNumber: 3}, 0},
 	} {
 		g := New(Config{})
 		s := connectHost(t, g)
@@ -100,7 +106,7 @@ func TestReplayedHelloReportsACopyThatAnAgentRestartDropped(t *testing.T) {
 		if test.laterReport != nil {
 			require.NoError(t, s.relayMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Copy{Copy: test.laterReport}}))
 		}
-		link := &leaderLink{ctx: t.Context(), queue: make(chan *relay.Envelope, 1)}
+		link := newOpenLink(t)
 		g.link.Store(link)
 		require.NoError(t, s.relayMessage(heartbeat))
 		require.Len(t, (<-link.queue).GetHostMessage().GetHello().Copies, test.expectedCount, name)

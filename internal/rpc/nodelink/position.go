@@ -41,15 +41,12 @@ func (t *PositionTracker) GetPosition() *nodepb.LogPosition {
 	return t.highest
 }
 
-// RecordStream follows the position of the node whose stream a controller serves in ctx,
-// and reports whether that node expects positions in the answers to its heartbeats.
-func (t *PositionTracker) RecordStream(ctx context.Context) bool {
+// RecordStream follows the position of the node whose stream a controller serves in ctx.
+func (t *PositionTracker) RecordStream(ctx context.Context) {
 	values, position := metadata.ValueFromIncomingContext(ctx, positionKey), &nodepb.LogPosition{}
-	if len(values) == 0 || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal([]byte(values[0]), position) != nil {
-		return false
+	if len(values) > 0 && (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal([]byte(values[0]), position) == nil {
+		t.FollowPosition(position)
 	}
-	t.FollowPosition(position)
-	return true
 }
 
 // CanWitness reports whether the store node whose stream a controller serves in ctx saves positions on request.

@@ -318,7 +318,7 @@ type HostHello struct {
 	CanReportQemuSupport bool              `protobuf:"varint,110,opt,name=can_report_qemu_support,json=canReportQemuSupport,proto3" json:"can_report_qemu_support,omitempty"`
 	// The host has no program for stand-in guests.
 	LacksStandin bool `protobuf:"varint,111,opt,name=lacks_standin,json=lacksStandin,proto3" json:"lacks_standin,omitempty"`
-	// Only from a gateway, which repeats the last one of the stream. A gateway of e5a5bb6 would refuse a Hello of that size.
+	// Only from a gateway, which repeats the last one of the stream. It would make the agent's own Hello too large.
 	QemuSupport *v1.QemuSupport `protobuf:"bytes,112,opt,name=qemu_support,json=qemuSupport,proto3" json:"qemu_support,omitempty"`
 	// One for each of networks, or none from an agent that sends no probes.
 	NetworkStatuses []*v1.NetworkStatus `protobuf:"bytes,80,rep,name=network_statuses,json=networkStatuses,proto3" json:"network_statuses,omitempty"`
@@ -535,9 +535,6 @@ type ReleaseMark struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The wave that has issued permit, or zero.
 	WaveId uint64 `protobuf:"fixed64,2,opt,name=wave_id,json=waveId,proto3" json:"wave_id,omitempty"`
-	// Only a leader of release e5a5bb6 sets these two.
-	HookClaimId uint64 `protobuf:"fixed64,3,opt,name=hook_claim_id,json=hookClaimId,proto3" json:"hook_claim_id,omitempty"`
-	HookRunner  string `protobuf:"bytes,4,opt,name=hook_runner,json=hookRunner,proto3" json:"hook_runner,omitempty"`
 	// The host must start no guest. A leader reports it safe only after it has echoed such a mark.
 	MayReboot bool `protobuf:"varint,5,opt,name=may_reboot,json=mayReboot,proto3" json:"may_reboot,omitempty"`
 	// The leader's encoding of the host's open permit, or empty. A host only stores it.
@@ -588,20 +585,6 @@ func (x *ReleaseMark) GetWaveId() uint64 {
 		return x.WaveId
 	}
 	return 0
-}
-
-func (x *ReleaseMark) GetHookClaimId() uint64 {
-	if x != nil {
-		return x.HookClaimId
-	}
-	return 0
-}
-
-func (x *ReleaseMark) GetHookRunner() string {
-	if x != nil {
-		return x.HookRunner
-	}
-	return ""
 }
 
 func (x *ReleaseMark) GetMayReboot() bool {
@@ -1572,7 +1555,6 @@ type HostCommand_CutDisks struct {
 }
 
 type HostCommand_SaveVmSettings struct {
-	// Only for a host with the feature vm-settings.
 	SaveVmSettings *SaveVmSettings `protobuf:"bytes,200,opt,name=save_vm_settings,json=saveVmSettings,proto3,oneof"`
 }
 
@@ -1810,9 +1792,9 @@ type Assignment struct {
 	Disks []*DiskAssignment `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
 	// In a cold start: the last CopyReport.uefi_variables.
 	UefiVariables []byte `protobuf:"bytes,30,opt,name=uefi_variables,json=uefiVariables,proto3" json:"uefi_variables,omitempty"`
-	// Only for a controller of release e5a5bb6 that adopts the VM.
+	// Only in an assignment that release e5a5bb6 has issued, for a controller that adopts the VM.
 	AutoRestart bool `protobuf:"varint,40,opt,name=auto_restart,json=autoRestart,proto3" json:"auto_restart,omitempty"`
-	// Only for a controller that adopts the VM. Absent from a controller of release e5a5bb6.
+	// Only for a controller that adopts the VM. Absent in an assignment that release e5a5bb6 has issued.
 	Settings      *VmSettings `protobuf:"bytes,200,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2049,13 +2031,10 @@ type DiskAssignment struct {
 	Grant []byte `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Signed vdisk.SegmentConfig tokens, by segment index.
 	Segments [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
-	// In a cold start: the holders that need no entry in StartCopy.cleared_hosts. An earlier release ignores them.
+	// In a cold start: the holders that need no entry in StartCopy.cleared_hosts.
 	EndedGrants []*EndedGrants `protobuf:"bytes,30,rep,name=ended_grants,json=endedGrants,proto3" json:"ended_grants,omitempty"`
-	// In a cold start: the positions for a host of an earlier release, which presents all as exact.
-	// From a controller of an earlier release it is merged_store_state.
-	PreviousStoreState []byte `protobuf:"bytes,3,opt,name=previous_store_state,json=previousStoreState,proto3" json:"previous_store_state,omitempty"`
 	// In a cold start: the positions beyond which no earlier owner was acknowledged anything.
-	// They verify restarted replicas. Only a controller of an earlier release leaves it empty.
+	// They verify restarted replicas.
 	ExactStoreState []byte `protobuf:"bytes,10,opt,name=exact_store_state,json=exactStoreState,proto3" json:"exact_store_state,omitempty"`
 	// In a cold start: the latest positions that earlier owners have left. They reveal a store node that was rolled back since.
 	MergedStoreState []byte `protobuf:"bytes,11,opt,name=merged_store_state,json=mergedStoreState,proto3" json:"merged_store_state,omitempty"`
@@ -2110,13 +2089,6 @@ func (x *DiskAssignment) GetSegments() [][]byte {
 func (x *DiskAssignment) GetEndedGrants() []*EndedGrants {
 	if x != nil {
 		return x.EndedGrants
-	}
-	return nil
-}
-
-func (x *DiskAssignment) GetPreviousStoreState() []byte {
-	if x != nil {
-		return x.PreviousStoreState
 	}
 	return nil
 }
@@ -3563,16 +3535,13 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\alibvirt\x18\x96\x01 \x01(\v2\x1b.drainless.v1.LibvirtReportR\alibvirt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbe\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
 	"\vReleaseMark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
-	"\awave_id\x18\x02 \x01(\x06R\x06waveId\x12\"\n" +
-	"\rhook_claim_id\x18\x03 \x01(\x06R\vhookClaimId\x12\x1f\n" +
-	"\vhook_runner\x18\x04 \x01(\tR\n" +
-	"hookRunner\x12\x1d\n" +
+	"\awave_id\x18\x02 \x01(\x06R\x06waveId\x12\x1d\n" +
 	"\n" +
 	"may_reboot\x18\x05 \x01(\bR\tmayReboot\x12\x16\n" +
-	"\x06permit\x18\x06 \x01(\fR\x06permit\"Q\n" +
+	"\x06permit\x18\x06 \x01(\fR\x06permitJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"Q\n" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"H\n" +
@@ -3695,15 +3664,14 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\r_max_throttle\"[\n" +
 	"\x0eSaveVmSettings\x12\x13\n" +
 	"\x05vm_id\x18\x01 \x01(\x06R\x04vmId\x124\n" +
-	"\bsettings\x18\x02 \x01(\v2\x18.drainless.v1.VmSettingsR\bsettings\"\x8c\x02\n" +
+	"\bsettings\x18\x02 \x01(\v2\x18.drainless.v1.VmSettingsR\bsettings\"\xe0\x01\n" +
 	"\x0eDiskAssignment\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\fR\x05grant\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\fR\bsegments\x12<\n" +
-	"\fended_grants\x18\x1e \x03(\v2\x19.drainless.v1.EndedGrantsR\vendedGrants\x120\n" +
-	"\x14previous_store_state\x18\x03 \x01(\fR\x12previousStoreState\x12*\n" +
+	"\fended_grants\x18\x1e \x03(\v2\x19.drainless.v1.EndedGrantsR\vendedGrants\x12*\n" +
 	"\x11exact_store_state\x18\n" +
 	" \x01(\fR\x0fexactStoreState\x12,\n" +
-	"\x12merged_store_state\x18\v \x01(\fR\x10mergedStoreState\"j\n" +
+	"\x12merged_store_state\x18\v \x01(\fR\x10mergedStoreStateJ\x04\b\x03\x10\x04\"j\n" +
 	"\tStartCopy\x128\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x18.drainless.v1.AssignmentR\n" +

@@ -82,11 +82,6 @@ func (x *StoreHello) IterateReports() iter.Seq[*SegmentReport] {
 	}
 }
 
-// UnpackReports moves SteadySegments to Segments.
-func (x *StoreHello) UnpackReports() {
-	x.Segments, x.SteadySegments = slices.Collect(x.IterateReports()), nil
-}
-
 // PackReports moves the steady reports of Segments to SteadySegments.
 func (x *StoreHello) PackReports() {
 	x.SteadySegments = slices.Grow(x.SteadySegments, steadyReportWordCount*len(x.Segments))

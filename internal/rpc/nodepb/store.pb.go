@@ -1596,7 +1596,7 @@ type SegmentDescription struct {
 	GrantHolders []string `protobuf:"bytes,7,rep,name=grant_holders,json=grantHolders,proto3" json:"grant_holders,omitempty"`
 	// The version in which the replica last became a member. It has the generation of the data.
 	JoinedVersion uint32 `protobuf:"varint,8,opt,name=joined_version,json=joinedVersion,proto3" json:"joined_version,omitempty"`
-	// The grants of grant_holders, and the stop mark. A node of release 1396873 omits them.
+	// The grants of grant_holders, and the stop mark.
 	Grants []*KnownGrant `protobuf:"bytes,40,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The last version in which the replica has voted since joined_version, or zero if that is unknown or its node has lost data since.
 	LastVotingVersion uint32 `protobuf:"varint,50,opt,name=last_voting_version,json=lastVotingVersion,proto3" json:"last_voting_version,omitempty"`
@@ -3003,13 +3003,11 @@ func (x *WitnessedPosition) GetLogPosition() uint64 {
 // DescribeSegments asks for a report, with configuration and description, of
 // every segment of a disk of which the node has data, whether it votes or not.
 type DescribeSegments struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	DiskId    uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	RequestId uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// If not zero, the replicas first register vdisk.NewStopMark under this number, and answer once that is durable.
-	StopGrantNumber uint32 `protobuf:"varint,3,opt,name=stop_grant_number,json=stopGrantNumber,proto3" json:"stop_grant_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	RequestId     uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeSegments) Reset() {
@@ -3052,13 +3050,6 @@ func (x *DescribeSegments) GetDiskId() uint64 {
 func (x *DescribeSegments) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
-	}
-	return 0
-}
-
-func (x *DescribeSegments) GetStopGrantNumber() uint32 {
-	if x != nil {
-		return x.StopGrantNumber
 	}
 	return 0
 }
@@ -3315,12 +3306,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x11WitnessedPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"v\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"P\n" +
 	"\x10DescribeSegments\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x06R\trequestId\x12*\n" +
-	"\x11stop_grant_number\x18\x03 \x01(\rR\x0fstopGrantNumber2Z\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestIdJ\x04\b\x03\x10\x042Z\n" +
 	"\fStoreService\x12J\n" +
 	"\fConnectStore\x12\x1a.drainless.v1.StoreMessage\x1a\x1a.drainless.v1.StoreCommand(\x010\x01B\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 

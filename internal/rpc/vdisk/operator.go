@@ -18,12 +18,7 @@ func (g Grant) IsForWorker() bool {
 	return strings.HasPrefix(g.Host, GetOperatorHolder(GetWorkerName("")))
 }
 
-// NewStopMark returns the grant that records on the replicas that the disk's VM was stopped. Nobody holds it.
-func NewStopMark(disk ID, grantNumber uint32) Grant {
-	return Grant{Disk: disk, Number: grantNumber, Host: operatorPrefix}
-}
-
-// IsStopMark reports whether the grant is from NewStopMark.
+// IsStopMark reports whether the grant records that the disk's VM was stopped. Nobody holds it, and only releases up to 0.3.0 have stored one.
 func (g Grant) IsStopMark() bool { return g.Host == operatorPrefix }
 
 // IncompleteStartCount is the start count of an operator's fence that marks a disk with only a part of an

@@ -191,9 +191,6 @@ func (s *Store) describeSegments(request *nodepb.DescribeSegments) (reports []*n
 		return nil
 	}
 	disk := s.world.getDisk(request.DiskId)
-	if request.StopGrantNumber > disk.getHighestGrantNumber() {
-		disk.grants = append(disk.grants, vdisk.NewStopMark(vdisk.ID(request.DiskId), request.StopGrantNumber))
-	}
 	var grants []*nodepb.KnownGrant
 	for _, grant := range disk.grants {
 		grants = append(grants, &nodepb.KnownGrant{Number: grant.Number, Holder: grant.Host, BootId: grant.BootID, AttemptId: grant.Attempt})
