@@ -110,11 +110,12 @@ func TestLinuxUnderKVM(t *testing.T) {
 	}
 }
 
-func testLinuxUnderKVM(t *testing.T, version string, network *testnetwork.Network) {
+// startLinuxUnderKVM boots a guest with the kernel parameter workload, on store nodes with storageLatency.
+func startLinuxUnderKVM(t *testing.T, version string, network *testnetwork.Network, vcpuCount int, workload string, storageLatency time.Duration) (v *testVM, isEmulated bool) {
 	isEmulated, startTime := !canBootLinuxUnderKVM(t), time.Now()
 	c := startCluster(t, func(config *cluster.Config) {
 		config.EnableFaults = false
-		config.Flags[pki.RoleStore] = []string{"--fault-listen=127.0.0.1:0", `--fault-settings={"storage_latency_ns": 1000000000}`}
+		config.Flags[pki.RoleStore] = []string{"--fault-listen=127.0.0.1:0", fmt.Sprintf(`--fault-settings={"storage_latency_ns": %d}`, storageLatency)}
 		if isEmulated {
 			useTestHosts(t, config, network)
 		} else {
@@ -123,9 +124,15 @@ func testLinuxUnderKVM(t *testing.T, version string, network *testnetwork.Networ
 	})
 	c.setQEMU("default", version, "")
 	t.Logf("%s: the cluster is ready; emulated hosts: %t", time.Since(startTime), isEmulated)
-	v := c.createVM("linux", selectSize(1, 2), "--accelerator=kvm", "--cpu-model=host", fmt.Sprintf("--memory=%dMiB", multifdMemoryMiB), "--disk-size=16MiB", "--nic="+testnetwork.Name, "--timeout="+waitTimeout.String(),
-		"--kernel=vmlinuz", "--initrd=initrd", "--kernel-command-line=console=ttyS0 quiet init_on_alloc=0 nohpet no_timer_check mitigations=off cryptomgr.notests workload=verifier address="+echoAddress.Addr().String())
+	v = c.createVM("linux", vcpuCount, "--accelerator=kvm", "--cpu-model=host", fmt.Sprintf("--memory=%dMiB", multifdMemoryMiB), "--disk-size=16MiB", "--nic="+testnetwork.Name, "--timeout="+waitTimeout.String(),
+		"--kernel=vmlinuz", "--initrd=initrd", "--kernel-command-line=console=ttyS0 quiet init_on_alloc=0 nohpet no_timer_check mitigations=off cryptomgr.notests workload="+workload+" address="+echoAddress.Addr().String())
 	t.Logf("%s: QEMU runs", time.Since(startTime))
+	return v, isEmulated
+}
+
+func testLinuxUnderKVM(t *testing.T, version string, network *testnetwork.Network) {
+	startTime := time.Now()
+	v, isEmulated := startLinuxUnderKVM(t, version, network, selectSize(1, 2), "verifier", time.Second)
 	v.waitForVerifiedPasses(1)
 	require.Contains(t, v.readConsole(), "clock source: kvm-clock")
 	var connection net.Conn
