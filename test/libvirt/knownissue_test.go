@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"drainless/internal/testing/knownissue"
 )
 
@@ -30,21 +28,4 @@ func TestASaveOfAPausedDomainWithoutItsAgentAndHolder(t *testing.T) {
 	}
 	d.restartAgent()
 	knownissue.ExpectFailure(t, "save-in-paused-reconnect", violation)
-}
-
-func TestASaveOfAnOverwrittenStampWithoutAStartedDisk(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it boots a guest")
-	}
-	t.Parallel()
-	d := startCluster(t, 1).createDomain("database")
-	d.boot()
-	d.unbindDisks()
-	d.clearVideoWindow()
-	d.saveToFile(latestImagePath)
-	output, err := d.host.tryVirsh("restore", latestImagePath)
-	if err != nil {
-		require.Contains(t, output, "older memory")
-	}
-	knownissue.ExpectFailure(t, "stamp-overwritten-without-disk-stop", err)
 }

@@ -4,6 +4,8 @@ package libvirt
 
 import (
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +35,7 @@ func (d *domain) bindDisks() {
 	d.runInGuest("for device in $(cat /tmp/unbound); do echo $device >/sys/bus/virtio/drivers/virtio_blk/bind; done; rm /tmp/unbound; while [ ! -e /dev/vdc ]; do sleep 0.1; done")
 }
 
-// clearVideoWindow overwrites the stamp, since the domain has no VGA device that would cover it.
+// clearVideoWindow overwrites the stamps in the monochrome window, since the domain has no VGA device that would cover it.
 func (d *domain) clearVideoWindow() {
 	const readStampCommand = "devmem 0xb7fc0 64"
 	stamp := d.runInGuest(readStampCommand)
@@ -73,7 +75,7 @@ func TestASaveWithOtherXML(t *testing.T) {
 	saveWithXML(latestImagePath, persistentPath)
 	d.host.runVirsh("restore", latestImagePath)
 
-	t.Log("a guest without a started disk")
+	t.Log("the same without a started disk")
 	d.unbindDisks()
 	for range 2 {
 		saveWithXML(latestImagePath, persistentPath)
@@ -124,4 +126,77 @@ func TestARelabeledImageIsRefusedWhateverItsRings(t *testing.T) {
 	}
 	d.bindDisks()
 	d.requireMarker("latest")
+}
+
+var imageIDPattern = regexp.MustCompile(`the image id ([0-9a-f]{16})`)
+
+// restoreWithAdvisedID requires that the restore is refused, and succeeds with the id that the refusal names.
+func (d *domain) restoreWithAdvisedID(imagePath, xmlWithoutID string) {
+	output, err := d.host.tryVirsh("restore", imagePath)
+	require.Error(d.T, err)
+	match := imageIDPattern.FindStringSubmatch(output)
+	require.NotNil(d.T, match, output)
+	d.waitForEnd()
+	const xmlPath = "/var/guest/advised.xml"
+	metadata := `<metadata><drainless:image xmlns:drainless="urn:drainless:libvirt:1">` + match[1] + "</drainless:image></metadata>"
+	writeFile(d.T, filepath.Join(d.host.directory, xmlPath), strings.Replace(xmlWithoutID, "</uuid>", "</uuid>"+metadata, 1))
+	d.host.runVirsh("restore", imagePath, "--xml", xmlPath)
+}
+
+func TestAGuestKeepsItsDataInTheVideoWindow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it boots a guest")
+	}
+	t.Parallel()
+	// The kernel's console uses the window for color text.
+	const readWindowCommand = "dd if=/dev/mem bs=4096 skip=160 count=24 2>/dev/null | md5sum"
+	for name, source := range map[string]string{"zeros without a started disk": "/dev/zero", "random data": "/dev/urandom"} {
+		t.Run(name, func(t *testing.T) {
+			d := startCluster(t, 1).createDomain("database")
+			persistentPath := d.storeXML("persistent", "dumpxml", d.name, "--inactive", "--migratable")
+			persistentXML := d.host.runVirsh("dumpxml", d.name, "--inactive", "--migratable")
+			d.boot()
+			bootID := d.getBootID()
+			d.writeMarker("first")
+			if source == "/dev/zero" {
+				d.unbindDisks()
+				d.clearVideoWindow()
+				d.saveToFile(olderImagePath)
+				d.host.runVirsh("restore", olderImagePath)
+			}
+			d.runInGuest("dd if=" + source + " of=/dev/mem bs=4096 seek=160 count=32")
+			checksum := d.runInGuest(readWindowCommand)
+			d.saveToFile(latestImagePath)
+			if source == "/dev/zero" {
+				d.restoreWithAdvisedID(latestImagePath, persistentXML)
+				d.bindDisks()
+			} else {
+				d.host.runVirsh("restore", latestImagePath)
+			}
+			d.requireMarker("first")
+
+			d.host.runVirsh("save", d.name, olderImagePath, "--xml", persistentPath)
+			d.waitForState(stateStopped)
+			d.host.requireVirshError("have been used since", "restore", latestImagePath)
+			d.restoreWithAdvisedID(olderImagePath, persistentXML)
+			require.Equal(t, checksum, d.runInGuest(readWindowCommand))
+			require.Equal(t, bootID, d.getBootID())
+		})
+	}
+}
+
+func TestAGuestWithAVGADeviceHasAStampInAllocatedMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it boots a guest")
+	}
+	t.Parallel()
+	d := startCluster(t, 1).createDomain("database")
+	d.define(d.host, strings.NewReplacer("</devices>", "<video><model type='vga'/></video></devices>", "</memoryBacking>", "<allocation mode='immediate'/></memoryBacking>").Replace(d.xml))
+	persistentPath := d.storeXML("persistent", "dumpxml", d.name, "--inactive", "--migratable")
+	d.boot()
+	d.unbindDisks()
+	d.runInGuest("dd if=/dev/zero of=/dev/mem bs=4096 seek=160 count=32")
+	d.host.runVirsh("save", d.name, latestImagePath, "--xml", persistentPath)
+	d.waitForState(stateStopped)
+	d.host.runVirsh("restore", latestImagePath)
 }

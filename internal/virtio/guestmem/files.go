@@ -1,8 +1,11 @@
 package guestmem
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
+
+	"golang.org/x/sys/unix"
 )
 
 // ListFiles returns the arguments with which Map gives another process the same table.
@@ -20,8 +23,8 @@ func (l *DirtyLog) GetFile() (fd int, offset, sizeBytes uint64) {
 }
 
 // UseLowFile calls use with the bytes that would be at address if the region at guest address 0 covered its whole file.
-// A write is in no dirty log.
-func (m *Memory) UseLowFile(address, length uint64, use func([]byte)) (err error) {
+// isHole says that no process has accessed them before. A write is in no dirty log.
+func (m *Memory) UseLowFile(address, length uint64, use func(bytes []byte, isHole bool)) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if faultErr := ConvertFault(recover()); faultErr != nil {
@@ -30,7 +33,8 @@ func (m *Memory) UseLowFile(address, length uint64, use func([]byte)) (err error
 	}()
 	for index, mapping := range m.mappings {
 		if region := m.regions[index]; region.GuestAddress == 0 && region.FileOffset == 0 && address+length <= uint64(len(mapping.bytes)) {
-			use(mapping.bytes[address:][:length])
+			dataOffset, err := unix.Seek(mapping.fd, int64(address), unix.SEEK_DATA)
+			use(mapping.bytes[address:][:length], errors.Is(err, unix.ENXIO) || err == nil && uint64(dataOffset) >= address+length)
 			return nil
 		}
 	}

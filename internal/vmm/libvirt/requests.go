@@ -170,10 +170,14 @@ func (i *instance) requestLease() (gate.Decision, error) {
 // checkProcess needs the mutex. It keeps a guest that boots from taking the role of one that arrives, and the reverse.
 func (i *instance) checkProcess() error {
 	commandLine, err := i.readCommandLine()
-	if loadsMemory := bytes.Contains(commandLine, []byte("\x00-incoming\x00")); err == nil && loadsMemory != (i.saved.IsIncoming || i.saved.RestoredImageID != 0) {
+	if err == nil && isLoadingMemory(commandLine) != (i.saved.IsIncoming || i.saved.RestoredImageID != 0) {
 		return errors.New("drainless: QEMU was started for another operation than the hook announced, such as the revert to a snapshot; a start, migration or restore can be repeated")
 	}
 	return err
+}
+
+func isLoadingMemory(commandLine []byte) bool {
+	return bytes.Contains(commandLine, []byte("\x00-incoming\x00"))
 }
 
 // readCommandLine needs the mutex.

@@ -27,8 +27,8 @@ const (
 type pendingStart struct {
 	request *nodepb.DomainRequest
 	answer  *nodepb.DomainAnswer
-	// hasOverriddenID is set if the request has the id of the VM's current image, and the XML another.
-	hasOverriddenID bool
+	// overriddenID is that of the image's XML if the request has another, which is that of the VM's current image.
+	overriddenID uint64
 }
 
 // HandleAnswer takes the controller's answer to Config.SendRequest.
@@ -110,7 +110,7 @@ func (d *Driver) waitForInstance(ctx context.Context, start *pendingStart) (foun
 		case answer.GetIsRefused() && !answer.IsAccepted && request.SavedImageId != 0 && imageid.CanOverride(answer.CurrentImageId, xmlID):
 			// The image may have been saved with other XML. Its memory decides before the guest runs.
 			request = &nodepb.DomainRequest{RequestId: max(1, rand.Uint64()), VmId: request.VmId, SavedImageId: answer.CurrentImageId, StoredImage: request.StoredImage}
-			d.update(func() { start.request, start.answer, start.hasOverriddenID = request, nil, true })
+			d.update(func() { start.request, start.answer, start.overriddenID = request, nil, xmlID })
 		case answer.GetIsRefused() && (answer.IsAccepted || time.Since(startTime) >= refusalDelay):
 			return nil, errors.New(answer.Reason)
 		case ctx.Err() != nil && answer == nil:
@@ -136,7 +136,8 @@ func (i *instance) claimForDomain(domain *domainxml.Domain, start *pendingStart)
 	}
 	i.driver.update(func() {
 		i.saved.UUID, i.saved.Name, i.saved.ImageID, i.saved.SocketsByLink = id, domain.Name, cmp.Or(imageID, i.saved.ImageID), map[string]string{}
-		if i.saved.RestoredImageID, i.saved.HasOverriddenID = imageID, start.hasOverriddenID; i.isUsable() && domain.CanExceedMemoryTable() {
+		i.saved.RestoredImageID, i.saved.HasOverriddenID, i.saved.IsStampWaived = imageID, start.overriddenID != 0, start.overriddenID == imageid.RemoveStamp(imageID)
+		if i.isUsable() && domain.CanExceedMemoryTable() {
 			i.config.Disks.RequireMemorySlots()
 		}
 		for index, disk := range i.config.Spec.Disks {

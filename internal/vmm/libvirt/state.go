@@ -43,6 +43,8 @@ type savedState struct {
 	RestoredImageID uint64
 	// HasOverriddenID is set if the XML of that image had another id.
 	HasOverriddenID bool
+	// IsStampWaived is set if that id was the operator's confirmation of an image without a stamp.
+	IsStampWaived bool
 	// IsStampCurrent is set if a start of a disk has replaced ImageID since the latest lease.
 	IsStampCurrent bool
 	Taps           []domainxml.Tap

@@ -101,6 +101,8 @@ func decideStart(request *nodepb.DomainRequest, facts Facts) (action Action, rea
 	// A boot waits too, so that its failure keeps the image. It needs the same nodes.
 	case image.IsUndecided:
 		return Wait, image.Reason
+	case isRestore && image.CurrentID != 0 && request.SavedImageId != image.CurrentID:
+		return Refuse, fmt.Sprintf("either the disks of VM %q have been used since this image was saved, or its XML lacks its id; only if no image was saved later, give it the image id %016x in the <metadata> of its XML", name, image.CurrentID)
 	case isRestore && request.SavedImageId != image.CurrentID:
 		return Refuse, cmp.Or(image.Reason, fmt.Sprintf("the disks of VM %q have been used since this image was saved; remove the image and boot the domain", name))
 	}
