@@ -48,6 +48,8 @@ type profile struct {
 	hasLibvirtOrder, ignoresLease bool
 	// hasFailingVMMCalls makes some messages to a live VMM fail.
 	hasFailingVMMCalls bool
+	// failsEveryVMMCall adds the driver's other calls, and checks each kill of a VMM.
+	failsEveryVMMCall bool
 	// skipsQuorumChecks lets a test follow a defect until the guest sees it.
 	skipsQuorumChecks bool
 	// forcesWritesWhileSettling lets a test write while no fault is drawn.

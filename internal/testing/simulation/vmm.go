@@ -3,9 +3,11 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	apiv1 "drainless/api/v1"
@@ -43,7 +45,11 @@ func (d driver) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, err
 func (d driver) connect(ctx context.Context, config vmm.Config, isAdopted bool) (vmm.Instance, error) {
 	g := d.agent.host.findDirectory(config.Directory).guest
 	i := &instance{agent: d.agent, guest: g, grantNumber: config.GrantNumber, isAdopted: isAdopted}
-	if err := i.waitForProcess(ctx, 0); err != nil {
+	method, probability := "Launch", 0.05
+	if isAdopted {
+		method, probability = "Adopt", 0.4
+	}
+	if err := cmp.Or(i.waitForProcess(ctx, 0), g.drawExtraError(method, probability)); err != nil {
 		if g.profile.hasLibvirtOrder && isAdopted && errors.Is(err, vmm.ErrNotRunning) {
 			return nil, (&gate.Gate{HasGranted: g.libvirt.hasGranted}).GetResumeError()
 		}
@@ -62,11 +68,32 @@ func (d driver) connect(ctx context.Context, config vmm.Config, isAdopted bool) 
 
 func (d driver) Destroy(path string) error {
 	if directory := d.agent.host.findDirectory(path); directory != nil {
+		if err := directory.guest.drawExtraError("Destroy", 0.05); err != nil {
+			return err
+		}
+		directory.guest.checkKill()
 		if directory.guest.kill(); directory.guest.backend != nil {
 			directory.guest.backend.handleGuestExit()
 		}
 	}
 	return nil
+}
+
+// checkKill requires a cause for the kill of the only copy that has a boot's latest step: a fault or
+// a forced stop, each of which sets mayLoseGuest, or a later boot, which has the higher fence.
+func (g *guest) checkKill() {
+	hasLatestStep := func(other *guest) bool {
+		return !other.isKilled && other.loadWord(bootNumberAddress) != 0 && other.getBoot().endTime == never && other.loadWord(stepCountAddress) == other.getBoot().stepCount
+	}
+	if !g.profile.failsEveryVMMCall || g.faults.mayLoseGuest || !hasLatestStep(g) {
+		return
+	}
+	for _, h := range g.hosts {
+		if !g.isRunning && slices.ContainsFunc(h.directories, func(d *copyDirectory) bool { return d.guest != g && hasLatestStep(d.guest) }) {
+			return
+		}
+	}
+	g.reportViolation(SingleRun, "%s has killed the only current copy of boot %d without a cause", g.host.name, g.getBoot().number)
 }
 
 // GetFenceDelay implements lifecycle.Priority. A striped disk postpones its fences, as in a storm.
@@ -102,15 +129,31 @@ func (i *instance) waitForProcess(ctx context.Context, delay time.Duration) erro
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case g.thawTime <= g.Now():
-			return i.drawCallError()
+			return g.drawCallError()
 		}
 	}
 }
 
 var errVMMCall = errors.New("the simulated VMM has refused a command")
 
-func (i *instance) drawCallError() error {
-	if g := i.guest; g.profile.hasFailingVMMCalls && !g.faults.isSettling && g.DrawChance(0.02) {
+// drawExtraError is drawCallError for a call that waits for no reply of the VMM, or that is rare.
+func (g *guest) drawExtraError(method string, probability float64) error {
+	if !g.profile.failsEveryVMMCall || g.isKilled || g.faults.isSettling || !g.DrawChance(probability) {
+		return nil
+	}
+	return g.countFailure(method, errVMMCall)
+}
+
+// countFailure returns err.
+func (g *guest) countFailure(method string, err error) error {
+	if errors.Is(err, errVMMCall) {
+		g.incrementCount("vmm.failed." + method)
+	}
+	return err
+}
+
+func (g *guest) drawCallError() error {
+	if g.profile.hasFailingVMMCalls && !g.faults.isSettling && g.DrawChance(0.02) {
 		g.incrementCount("vmm.call-failed")
 		return errVMMCall
 	}
@@ -119,7 +162,7 @@ func (i *instance) drawCallError() error {
 
 func (i *instance) Resume(ctx context.Context) error {
 	i.guest.selfPause, i.canUndoPause = nil, false
-	err := i.resumeGuest(ctx)
+	err := i.guest.countFailure("Resume", i.resumeGuest(ctx))
 	if errors.Is(err, vmm.ErrNotRunning) && !i.guest.hasRun {
 		return vmm.ErrNeverRan
 	}
@@ -165,7 +208,7 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 		copyAndPause = i.copyUntilSelfPause
 	}
 	if err := copyAndPause(ctx, stream, options); err != nil {
-		return err
+		return i.guest.countFailure("Migrate", err)
 	}
 	if err := stream.ConfirmPause(); err != nil {
 		return err
@@ -271,6 +314,9 @@ func (i *instance) sendPages(ctx context.Context, stream vmm.Stream) error {
 }
 
 func (i *instance) EndMigration(ctx context.Context) error {
+	if err := i.guest.drawExtraError("EndMigration", 0.05); err != nil {
+		return err
+	}
 	if i.guest.selfPause = nil; i.canUndoPause && !i.guest.isRunning {
 		err := i.resumeGuest(ctx)
 		i.canUndoPause = err != nil
@@ -280,26 +326,33 @@ func (i *instance) EndMigration(ctx context.Context) error {
 }
 
 func (i *instance) GetSelfPauseTime(context.Context) (time.Time, error) {
-	return i.guest.selfPauseTime, nil
+	return i.guest.selfPauseTime, i.guest.drawExtraError("GetSelfPauseTime", 0.3)
 }
 
 func (i *instance) LoadChunk(chunk []byte) error {
 	if i.guest.isKilled {
 		return vmm.ErrNotRunning
 	}
+	if binary.LittleEndian.Uint64(chunk) == 0 { // Otherwise few attempts would get through their chunks.
+		if err := i.guest.drawExtraError("LoadChunk", 0.02); err != nil {
+			return err
+		}
+	}
 	copy(i.guest.getPage(binary.LittleEndian.Uint64(chunk)), chunk[8:])
 	return nil
 }
 
-func (i *instance) FinishIncoming(ctx context.Context) error { return i.waitForProcess(ctx, 0) }
+func (i *instance) FinishIncoming(ctx context.Context) error {
+	return i.guest.countFailure("FinishIncoming", i.waitForProcess(ctx, 0))
+}
 
 func (i *instance) ControlGuest(ctx context.Context, _ *nodepb.ControlCopy) (*apiv1.GuestStatus, error) {
-	return &apiv1.GuestStatus{}, i.waitForProcess(ctx, 0)
+	return &apiv1.GuestStatus{}, i.guest.countFailure("ControlGuest", i.waitForProcess(ctx, 0))
 }
 
 // Shutdown lets the guest run on for a while.
 func (i *instance) Shutdown(ctx context.Context) error {
-	err := i.waitForProcess(ctx, 0)
+	err := cmp.Or(i.waitForProcess(ctx, 0), i.guest.drawExtraError("Shutdown", 0.5))
 	if err == nil {
 		i.guest.schedulePowerOff()
 	}
