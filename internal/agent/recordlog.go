@@ -45,6 +45,8 @@ type recordLog struct {
 	usedBytes      int
 	// idleTime is when the record last became idle in this process.
 	idleTime time.Time
+	// isRebuilding is true while restore replaces a damaged record.
+	isRebuilding bool
 }
 
 func (l *recordLog) exists() bool { return l.record != nil }
@@ -56,6 +58,8 @@ func (l *recordLog) getSparePath() string { return l.path + temporarySuffix }
 // restore takes over the space that an earlier agent has reserved for record.
 func (l *recordLog) restore(record *handoff.Record) error {
 	if _, err := os.Lstat(l.path); err != nil {
+		l.record, l.isRebuilding = nil, true
+		defer func() { l.isRebuilding = false }()
 		return l.reserve(record, handoff.RecordSpareBytes) // It is rebuilt, and the damaged file has another name.
 	}
 	if l.record = record; record.IsIdle() {
@@ -94,6 +98,10 @@ func (l *recordLog) resize(record *handoff.Record, sizeBytes int) error {
 	writeEntry(first, entry)
 	if err := l.exchangeFiles(); err != nil {
 		return errors.Join(err, first.Close())
+	}
+	if l.isRebuilding {
+		// A rebuilt record supersedes the mark of its damage, whose inode may be the only one left.
+		_ = os.Rename(l.path+damagedSuffix, l.getSparePath()) // The mark then keeps the VM refused.
 	}
 	l.record, l.usedBytes = record, len(entry)
 	second, err := mappedfile.Map(l.getSparePath(), sizeBytes)

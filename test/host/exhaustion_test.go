@@ -9,7 +9,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -18,7 +17,6 @@ import (
 	"drainless/internal/handoff"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
-	"drainless/internal/testing/knownissue"
 )
 
 // limitDescriptors leaves an agent freeCount descriptors besides its open ones.
@@ -125,14 +123,10 @@ func TestDamagedRecordIsRebuiltWithoutAFreeInode(t *testing.T) {
 	}
 	limitInodes(usage.Files - usage.Ffree)
 	require.NoError(t, host.Start(c.Context))
-	time.Sleep(3 * time.Second)
-	var violation error
-	if _, err := os.Stat(filepath.Join(host.RuntimeDirectory, "records", fmt.Sprintf("%x.damaged", vmID))); err == nil {
-		violation = errors.New("the rebuild of the record has not finished")
-	}
-	limitInodes(usage.Files)
 	c.RequireProgress()
-	knownissue.ExpectFailure(t, "record-rebuild-needs-an-inode", violation)
+	require.NoFileExists(t, filepath.Join(host.RuntimeDirectory, "records", fmt.Sprintf("%x.damaged", vmID)))
+	limitInodes(usage.Files)
+	c.MigrateAndWait("host-0")
 }
 
 func TestStartLeavesAHostWithAFullRuntimeDirectory(t *testing.T) {
