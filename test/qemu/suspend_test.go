@@ -4,16 +4,27 @@ package qemu
 
 import (
 	"bufio"
-	"errors"
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"drainless/internal/testing/knownissue"
 )
 
+// hideWakeTable gives the table with _WAK a signature that guests ignore, so that they are like those of release 0.4.0.
+func (c *testCluster) hideWakeTable() {
+	const renaming = `for word; do shift; case $word in sig=SSDT*) word=sig=OEM1${word#sig=SSDT} ;; esac; set -- "$@" "$word"; done`
+	path := filepath.Join(c.directory, "qemu-default")
+	script, err := os.ReadFile(path)
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(path, bytes.Replace(script, []byte("\nexec "), []byte("\n"+renaming+"\nexec "), 1), 0o755))
+}
+
+// createWokenVM returns a guest whose ACPI registers only its agent maps again.
 func (c *testCluster) createWokenVM() *testVM {
+	c.hideWakeTable()
 	v := c.createLinuxVM(1, "")
 	v.waitForBootCount(1)
 	v.runUntilEvent("echo mem >/sys/power/state", "SUSPEND")
@@ -51,32 +62,47 @@ func wakeWithoutAgent(t *testing.T, directory string) {
 	require.NoError(t, err)
 }
 
-// The guest has finished its resume before an agent maps its ACPI registers.
+// The guest has finished its resume before an agent can map its ACPI registers.
 func TestWokenGuestGetsNoPressOfThePowerButton(t *testing.T) {
 	t.Parallel()
-	v := startCluster(t).createLinuxVM(1, "")
-	v.waitForBootCount(1)
-	v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1", "SUSPEND")
-	directory := v.getDirectory()
-	v.restartAgent(func() { wakeWithoutAgent(t, directory) })
-	v.migrate()
-	require.Zero(t, v.readNumber("read count rest </sys/firmware/acpi/interrupts/ff_pwr_btn; echo $count"))
+	for _, hasWakeTable := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasWakeTable=", hasWakeTable), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			if c.setQEMU("default", "11.1", ""); !hasWakeTable {
+				c.hideWakeTable()
+			}
+			v := c.createLinuxVM(1, "")
+			v.waitForBootCount(1)
+			v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1", "SUSPEND")
+			directory := v.getDirectory()
+			v.restartAgent(func() { wakeWithoutAgent(t, directory) })
+			v.migrate()
+			require.Zero(t, v.readNumber("read count rest </sys/firmware/acpi/interrupts/ff_pwr_btn; echo $count"))
+			v.requireCleanKernelLog()
+			c.runCommand("vm", "stop", v.name, "--timeout="+waitTimeout.String())
+		})
+	}
 }
 
-// Linux repeats its write of the ACPI registers once, after 10 s. No agent maps them before that.
 func TestWokenGuestPowersOffWhileItsAgentIsDown(t *testing.T) {
-	t.Parallel()
-	v := startCluster(t).createLinuxVM(1, "")
-	v.waitForBootCount(1)
-	v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1; poweroff -f -n", "SUSPEND")
-	directory := v.getDirectory()
-	v.restartAgent(func() {
-		wakeWithoutAgent(t, directory)
-		time.Sleep(20 * time.Second)
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		c.skipOlderVersionIfShort()
+		v := c.createLinuxVM(1, "")
+		v.waitForBootCount(1)
+		v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1; poweroff -f -n", "SUSPEND")
+		directory := v.getDirectory()
+		v.restartAgent(func() {
+			wakeWithoutAgent(t, directory)
+			m, err := dialMonitor(directory)
+			require.NoError(t, err)
+			defer m.socket.Close()
+			waitUntil(t, "the guest has powered off", func() bool {
+				var reply struct{ Status string }
+				require.NoError(t, m.execute("query-status", "{}", &reply))
+				return reply.Status == "shutdown"
+			})
+		})
+		v.waitForState("stopped")
 	})
-	var violation error
-	if output, err := v.tryCommand("vm", "stop", v.name, "--timeout=5s"); err != nil {
-		violation = errors.New(output)
-	}
-	knownissue.ExpectIntermittentFailure(t, "woken-guest-halts-without-agent", violation)
 }

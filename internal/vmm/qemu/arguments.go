@@ -16,6 +16,7 @@ const (
 	variablesDescriptor
 	stepTraceDescriptor
 	memoryDescriptor
+	wakeTableDescriptor
 )
 
 const (
@@ -80,6 +81,9 @@ func buildArguments(plan launchPlan) []string {
 		arguments = append(arguments, buildUEFIArguments(config.Flash)...)
 	} else if plan.machine.FirmwareBytes != 0 {
 		arguments = append(arguments, "-bios", fmt.Sprint("/proc/self/fd/", firmwareDescriptor))
+	}
+	if !spec.HasUEFI() {
+		arguments = append(arguments, "-acpitable", fmt.Sprint("sig=SSDT,data=/proc/self/fd/", wakeTableDescriptor))
 	}
 	if spec.Kernel != "" {
 		arguments = append(arguments, "-kernel", fmt.Sprint("/proc/self/fd/", kernelDescriptor), "-append", spec.KernelCommandLine)

@@ -209,6 +209,7 @@ func (m *monitor) startProcess(ctx context.Context, plan launchPlan) error {
 		variablesDescriptor: func() (*os.File, error) { return m.createVariablesFile(plan) },
 		stepTraceDescriptor: func() (*os.File, error) { return createStepTraceFile(plan) },
 		memoryDescriptor:    func() (*os.File, error) { return createMemoryFile(plan.getMemoryBytes()) },
+		wakeTableDescriptor: createWakeTableFile,
 	}
 	// A high descriptor makes the kernel size QEMU's table now. QEMU would otherwise
 	// grow it when it starts its queues, and wait in the pause for an RCU grace period.
