@@ -18,10 +18,29 @@ type ownerInstance struct {
 	owner vmm.TapOwner
 	// mutex orders the setup of the taps before the other uses of the instance's nics and receiver.
 	mutex sync.Mutex
+	// isArriving lasts until the first attempt to leave. QEMU announces an incoming guest by itself.
+	isArriving atomic.Bool
+}
+
+// announcingGuest is the vmm.Announcer of a VMM that takes no request for an announcement. After
+// a failed migration, the switches would otherwise keep the location that its destination has announced.
+type announcingGuest struct {
+	vmm.Instance
+	wrapper *ownerInstance
+}
+
+func (g announcingGuest) AnnounceAddresses(context.Context) (err error) {
+	if !g.wrapper.isArriving.Load() {
+		for _, device := range g.wrapper.owner.ListTaps() {
+			err = errors.Join(err, announceTap(device))
+		}
+	}
+	return err
 }
 
 func (d *Driver) wrapTapOwner(guest vmm.Instance, owner vmm.TapOwner, config vmm.Config) vmm.Instance {
-	o := &ownerInstance{instance: d.newInstance(guest, config, nil), owner: owner}
+	o := &ownerInstance{owner: owner}
+	o.instance = d.newInstance(announcingGuest{guest, o}, config, nil)
 	o.loadTaps()
 	var hasHadTaps atomic.Bool
 	owner.NotifyTaps(func() {
@@ -62,6 +81,7 @@ func (o *ownerInstance) prepareTaps(isIncoming bool) (err error) {
 	if !isIncoming || len(o.nics) == 0 {
 		return nil
 	}
+	o.isArriving.Store(true)
 	if o.receiver, err = startReceiver(o.ctx, o.nics, make([]*tap, len(o.nics))); err != nil {
 		return err
 	}
@@ -95,7 +115,16 @@ func (o *ownerInstance) Migrate(ctx context.Context, stream vmm.Stream, options 
 	if !o.hasTaps() {
 		return o.Instance.Migrate(ctx, stream, options)
 	}
-	return o.migrateWithForwarder(ctx, stream, options, nil)
+	o.endAnnouncement(ctx)
+	o.isArriving.Store(false)
+	err := o.migrateWithForwarder(ctx, stream, options, nil)
+	if err != nil { // The destination has not got the right to run the VM, but its VMM may have loaded it.
+		o.announcementMutex.Lock()
+		o.mayAnnounce = true
+		o.announcementMutex.Unlock()
+		o.repeatAnnouncement()
+	}
+	return err
 }
 
 func (o *ownerInstance) Resume(ctx context.Context) error {

@@ -236,9 +236,6 @@ func (i *instance) ListTaps() (taps []vmm.Tap) {
 	return taps
 }
 
-// AnnounceAddresses implements vmm.Announcer. QEMU announces an incoming guest by itself.
-func (*instance) AnnounceAddresses(context.Context) error { return nil }
-
 // Describe implements vmm.Migrator.
 func (*instance) Describe() []byte { return nil }
 
