@@ -82,7 +82,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.QEMU.ImageDirectory, "image-directory", "", "directory of the kernels and initrds that QEMU VMs may name (default: none)")
 	flags.StringSliceVar(&c.Sandbox.SharedPaths, "vmm-path", nil, "further file or directory that VMMs may read; repeatable")
 	flags.BoolVar(&c.Sandbox.IsDisabled, "unconfined-vmms", false, "give VMMs the agent's access to keys and other VMs, on a host without user namespaces")
-	flags.BoolVar(&c.QEMU.AllowsUnsafeVMMs, "allow-unsafe-vmms", false, "boot and accept guests under TCG or on QEMU before 9.0, which can corrupt or lose them; for tests")
+	flags.BoolVar(&c.QEMU.AllowsUnsafeVMMs, "allow-unsafe-vmms", false, "boot and accept guests under TCG, on QEMU before 9.0, or under libvirt on QEMU 11.1, which can corrupt or lose them; for tests")
 	flags.DurationVar(&c.MaxPause, "max-pause", handoff.DefaultMaxPause, "pause after which a handoff rolls back")
 	flags.BoolVar(&c.IsRealtimePause, "realtime-pause", true, "run each pause at real-time priority, if the agent has CAP_SYS_NICE")
 	flags.StringVar(&c.Memory, "memory", "", "memory offered to VMs, such as 256GiB (default: all but a sixteenth and 1GiB)")

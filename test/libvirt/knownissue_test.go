@@ -4,21 +4,19 @@ package libvirt
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"drainless/internal/testing/knownissue"
 )
 
+// Only --allow-unsafe-vmms lets such a domain start.
 func TestASaveOfAPausedDomainWithoutItsAgentAndHolder(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it boots a guest")
 	}
 	t.Parallel()
 	d := startCluster(t, 1).createDomain("database")
-	if !strings.Contains(d.host.runVirsh("version"), "QEMU 11.1.") {
-		t.Skip("only QEMU 11.1 is known to crash")
-	}
+	d.skipUnlessSaveCanCrash()
 	d.boot()
 	d.suspendWithoutAgentAndHolder()
 	output, err := d.host.tryVirsh("managedsave", d.name)

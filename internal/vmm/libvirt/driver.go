@@ -37,7 +37,7 @@ var errDisabled = fmt.Errorf("%w: its agent has no --libvirt-uri", vmm.ErrIncomp
 type Config struct {
 	// URI is where the libvirt of other hosts reaches this one. Without it, the Driver launches nothing.
 	URI string
-	// AllowsUnsafeVMMs admits domains without KVM.
+	// AllowsUnsafeVMMs admits domains without KVM, and QEMU 11.1.
 	AllowsUnsafeVMMs bool
 	// SendRequest makes one attempt to reach the controller, whose answer goes to Driver.HandleAnswer.
 	SendRequest func(*nodepb.DomainRequest)

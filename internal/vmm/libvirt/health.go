@@ -3,14 +3,20 @@ package libvirt
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os/exec"
+	"regexp"
 	"time"
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/vmm/libvirt/daemon"
+	"drainless/internal/vmm/libvirt/domainxml"
 	"drainless/internal/vmm/process"
 )
 
 const versionPollInterval = time.Second
+
+var emulatorVersionPattern = regexp.MustCompile(`QEMU emulator version (\d+\.\d+)`)
 
 // CheckHealth returns an error if this host cannot run a domain. No hook may wait for it: during
 // its autostart, libvirtd runs hooks and answers no client.
@@ -37,11 +43,34 @@ func (d *Driver) CheckHealth(ctx context.Context) error {
 
 // checkVersions keeps its verdict for the hooks.
 func (d *Driver) checkVersions(ctx context.Context) error {
-	err := daemon.CheckVersions(ctx)
-	if err == nil || errors.Is(err, daemon.ErrOldVersion) {
-		d.update(func() { d.versionErr = err })
+	qemuVersion, err := daemon.CheckVersions(ctx)
+	if err == nil {
+		err = d.checkQEMUSafety(qemuVersion)
+	} else if !errors.Is(err, daemon.ErrOldVersion) {
+		return err
 	}
+	d.update(func() { d.versionErr = err })
 	return err
+}
+
+// checkQEMUSafety takes a major and minor number. Nothing can refuse or delay the save of a paused domain, so its start is refused.
+func (d *Driver) checkQEMUSafety(version string) error {
+	if version != "11.1" || d.config.AllowsUnsafeVMMs {
+		return nil
+	}
+	return fmt.Errorf("QEMU %s crashes if libvirt saves a domain while the agent and its socket holder are dead; install another version, or give the agent --allow-unsafe-vmms", version)
+}
+
+// checkEmulator is checkQEMUSafety for the QEMU of domain, without a call to libvirtd.
+func (d *Driver) checkEmulator(ctx context.Context, domain *domainxml.Domain) error {
+	if d.config.AllowsUnsafeVMMs {
+		return nil
+	}
+	output, _ := exec.CommandContext(ctx, domain.Devices.Emulator, "--version").Output() // The verdict of checkVersions then decides.
+	if match := emulatorVersionPattern.FindSubmatch(output); match != nil {
+		return d.checkQEMUSafety(string(match[1]))
+	}
+	return nil
 }
 
 func (d *Driver) watchVersions(ctx context.Context) {

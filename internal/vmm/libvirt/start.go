@@ -50,7 +50,10 @@ func (d *Driver) prepareDomain(ctx context.Context, domain *domainxml.Domain) er
 	if err := domain.CheckReconnectTimeouts(); err != nil && announced == (announcement{}) {
 		return err
 	}
-	var err error
+	err := d.checkEmulator(ctx, domain)
+	if err != nil {
+		return err
+	}
 	d.update(func() {
 		switch {
 		case d.starts[domain.VMID] != nil:

@@ -41,17 +41,19 @@ func Use(ctx context.Context, use func(*libvirt.Libvirt) error) error {
 	return nil
 }
 
-// CheckVersions returns an error if libvirt does not answer, or if it or its QEMU is too old.
-func CheckVersions(ctx context.Context) error {
-	return Use(ctx, func(client *libvirt.Libvirt) error {
+// CheckVersions returns an error if libvirt does not answer, or if it or its QEMU is too old. qemuVersionText has the major and minor number.
+func CheckVersions(ctx context.Context) (qemuVersionText string, err error) {
+	err = Use(ctx, func(client *libvirt.Libvirt) error {
 		libvirtVersion, libvirtErr := client.ConnectGetLibVersion()
 		qemuVersion, qemuErr := client.ConnectGetVersion()
+		qemuVersionText = formatVersion(qemuVersion)
 		if err := cmp.Or(libvirtErr, qemuErr); err != nil || libvirtVersion >= minLibvirtVersion && qemuVersion >= minQEMUVersion {
 			return err
 		}
 		return fmt.Errorf("%w: the host has %s with QEMU %s, expected at least %s with QEMU %s", ErrOldVersion,
 			formatVersion(libvirtVersion), formatVersion(qemuVersion), formatVersion(minLibvirtVersion), formatVersion(minQEMUVersion))
 	})
+	return qemuVersionText, err
 }
 
 func formatVersion(version uint64) string {

@@ -45,8 +45,9 @@ func Run(ctx context.Context) (results []Result) {
 	}
 	addResult("hook", hookErr, "install the package drainless-libvirt, and restart libvirtd")
 	addResult("lease server", leaseserver.Identify(leaseserver.SocketPath), "mask virtlockd.socket and virtlockd.service, and start drainless-lease.service")
-	addResult("libvirt", daemon.CheckVersions(ctx), "install and start libvirtd of Debian 13 or later")
-	addResult("agent", hostapi.Call(ctx, hostapi.SocketPath, hostapi.Request{Operation: hostapi.Ping}), "set libvirt-uri in the agent's settings, and restart drainless-host.service")
+	_, versionErr := daemon.CheckVersions(ctx)
+	addResult("libvirt", versionErr, "install and start libvirtd of Debian 13 or later")
+	addResult("agent", hostapi.Call(ctx, hostapi.SocketPath, hostapi.Request{Operation: hostapi.Ping}), "set libvirt-uri and any setting that the problem names in the agent's settings, and restart drainless-host.service")
 	return results
 }
 
