@@ -8,7 +8,7 @@ import (
 	"drainless/internal/virtio/guestmem"
 )
 
-// Disks are the devices of an instance whose VMM the agent does not control.
+// Disks are the devices of an instance. Most methods are for a VMM that the agent does not control.
 type Disks interface {
 	// EnableSaves is for a VMM that can end with its guest in a saved image. onOutdated runs before
 	// the reply to a start whose rings are not those of ImportSavedStates, also of an earlier agent's.
@@ -27,10 +27,16 @@ type Disks interface {
 	SetConnectionGuard(guard ConnectionGuard)
 	// HasMissedDisconnect is that of Config.
 	HasMissedDisconnect() bool
+	// SetExpectsDirtyLog with true fails each later start of a ring that CheckRingsLoggable would report.
+	SetExpectsDirtyLog(expectsLog bool)
+	// CheckRingsLoggable returns an error if dirty logging would crash the VMM.
+	CheckRingsLoggable() error
 	// CheckStopped returns an error if a device runs.
 	CheckStopped() error
 	// GetStopTime returns the earliest time at which one of the stopped devices has stopped after since, or the zero time.
 	GetStopTime(since time.Time) time.Time
+	// HasPausedDevice reports whether a stopped device has stopped after since, and is known not to have been reset.
+	HasPausedDevice(since time.Time) bool
 }
 
 // ConnectionGuard decides what the disks' back ends serve. Each method may block.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -149,10 +148,7 @@ func TestTheDisksStayConnectedThroughFaults(t *testing.T) {
 	output, err := source.tryVirsh("qemu-monitor-command", d.name, "--hmp", "cont")
 	require.Error(t, err, "QEMU is killed before it answers: %s", output)
 	d.requireMarker("resumed")
-	// QEMU reports RESUME before it starts its disks, for which it has waited in vain.
-	d.observer.update(func() {
-		d.observer.processes = slices.DeleteFunc(d.observer.processes, func(p *qemuProcess) bool { return p.host == source })
-	})
+	d.forgetProcesses(source)
 }
 
 // findHolderPID returns that of the host's only socket holder, or zero.

@@ -3,6 +3,9 @@
 package libvirt
 
 import (
+	"fmt"
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +44,49 @@ func TestMigrationsOfAGuestWithoutAStartedDisk(t *testing.T) {
 	require.Error(t, err, "QEMU is killed before it answers: %s", output)
 	d.bindDisks()
 	d.requireMarker("first")
+}
+
+// The guest resets its only started disk many times a second, so each pause follows a stop of that disk.
+func TestAReleasedSourceDoesNotRunAfterAResetOfItsLastDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it boots a guest")
+	}
+	t.Parallel()
+	d := startCluster(t, 2).createDomain("database")
+	d.boot()
+	device := d.runInGuest("basename $(readlink /sys/block/vdc/device)")
+	d.unbindDisks()
+	d.runInGuest("cd /sys/bus/virtio/drivers/virtio_blk; (while :; do echo " + device + " >bind; echo " + device + " >unbind; sleep 0.1; done) >/dev/null 2>&1 &")
+	for range 4 {
+		source := d.migrateWithoutConfirmation()
+		output, err := source.tryVirsh("qemu-monitor-command", d.name, "--hmp", "cont")
+		require.Error(t, err, "QEMU is killed before it statuses: %s", output)
+		d.WaitUntil("the source has ended", func() bool { return source.runVirsh("list", "--name") == "" && d.GetVM(d.name).MigrationId == 0 })
+		d.forgetProcesses(source)
+	}
+}
+
+func TestAReloadedAgentFreezesNoSourceWithAStartedDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it boots a guest")
+	}
+	t.Parallel()
+	d := startCluster(t, 2).createDomain("database")
+	d.boot()
+	require.NoError(t, d.host.agent.Replace(d.Context))
+	d.host.waitUntilReady()
+	source, statuses := d.host, make(chan string, 1)
+	d.OnPhase(fault.PhasePaused, func() {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", source.findDomainPID(d.name)))
+		statuses <- string(status)
+	})
+	d.migrate()
+	require.Regexp(t, `State:\s+[RSD]`, <-statuses)
+}
+
+// forgetProcesses is for a QEMU that has reported RESUME, which precedes the start of its disks, and has waited for those in vain.
+func (d *domain) forgetProcesses(h *host) {
+	d.observer.update(func() {
+		d.observer.processes = slices.DeleteFunc(d.observer.processes, func(p *qemuProcess) bool { return p.host == h })
+	})
 }

@@ -11,3 +11,10 @@ func (s *Set) CheckRingsLoggable() error {
 	}
 	return nil
 }
+
+// SetExpectsDirtyLog implements vmm.Disks.
+func (s *Set) SetExpectsDirtyLog(expectsLog bool) {
+	for _, v := range s.listBlockVolumes() {
+		v.device.SetExpectsDirtyLog(expectsLog)
+	}
+}

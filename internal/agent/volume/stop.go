@@ -3,6 +3,7 @@ package volume
 import (
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"drainless/internal/virtio/blk"
@@ -77,4 +78,9 @@ func (s *Set) GetStopTime(since time.Time) (earliest time.Time) {
 		}
 	}
 	return earliest
+}
+
+// HasPausedDevice implements vmm.Disks.
+func (s *Set) HasPausedDevice(since time.Time) bool {
+	return slices.ContainsFunc(s.listBlockVolumes(), func(v *volume) bool { return v.device.GetStopTime().After(since) && !v.device.MayBeReset() })
 }

@@ -23,12 +23,14 @@ import (
 type Device struct {
 	config Config
 	// current is nil while the device is stopped. It is written under mutex.
-	current      atomic.Pointer[run]
-	hasRingInROM atomic.Bool
-	hasHandshake atomic.Bool
-	// These two are for the back end.
-	guard    atomic.Pointer[FrontEndGuard]
-	stopTime atomic.Pointer[time.Time]
+	current         atomic.Pointer[run]
+	hasRingInROM    atomic.Bool
+	expectsDirtyLog atomic.Bool
+	hasHandshake    atomic.Bool
+	// These three are for the back end.
+	guard      atomic.Pointer[FrontEndGuard]
+	stopTime   atomic.Pointer[time.Time]
+	resetProbe atomic.Pointer[func() bool]
 
 	// restartMutex keeps a stop out of RestartWithRecovery. It precedes mutex.
 	restartMutex sync.Mutex

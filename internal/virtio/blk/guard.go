@@ -24,6 +24,9 @@ type FrontEndGuard struct {
 // SetFrontEndGuard replaces a guard that admits everything.
 func (d *Device) SetFrontEndGuard(guard FrontEndGuard) { d.guard.Store(&guard) }
 
+// HasFrontEndGuard reports whether SetFrontEndGuard was called.
+func (d *Device) HasFrontEndGuard() bool { return d.guard.Load() != nil }
+
 // AdmitConnection calls that of the guard.
 func (d *Device) AdmitConnection(socket *net.UnixConn) bool {
 	guard := d.guard.Load()

@@ -19,3 +19,12 @@ func (d *Device) GetStopTime() time.Time {
 	}
 	return time.Time{}
 }
+
+// SetResetProbe takes a function that is false only while the front end is known not to have reset the device since its last start.
+func (d *Device) SetResetProbe(mayBeReset func() bool) { d.resetProbe.Store(&mayBeReset) }
+
+// MayBeReset calls the function of SetResetProbe, and is true without one.
+func (d *Device) MayBeReset() bool {
+	probe := d.resetProbe.Load()
+	return probe == nil || (*probe)()
+}

@@ -52,6 +52,8 @@ type connection struct {
 	hasExactBases bool
 	// inflightRegion is what GET_INFLIGHT_FD returns, or noFD.
 	inflightRegion int
+	// regionProbe is that of watchRegion, or nil.
+	regionProbe *os.File
 }
 
 // serveConnection handles requests until the first error, which it returns. It
@@ -101,6 +103,7 @@ func (c *connection) releaseResources() {
 	c.requests.setFD(noFD)
 	closeFDs(c.calls.fds...)
 	closeFDs(c.inflightRegion)
+	c.setRegionProbe(nil)
 	c.unmapUnused(c.memory, c.dirtyLog)
 }
 
@@ -185,7 +188,9 @@ func (c *connection) handleRequest(request, reply *message) error {
 		// The device always uses its own log. A region that QEMU copied from the
 		// source is ignored, because the handoff imports the same requests.
 		c.hasExactBases = c.hasExactBases || !c.device.IsLogShared()
-		c.device.SetLogShared()
+		if c.device.SetLogShared(); c.device.HasFrontEndGuard() {
+			return c.watchRegion(request.fds[0])
+		}
 	case setBackendRequestFD:
 		c.requests.setFD(takeFD(request))
 	case setOwner:

@@ -85,12 +85,14 @@ func takeFD(request *message) int {
 func (c *connection) setRingAddresses(r *ring, request *message) error {
 	r.userLayout.DescriptorAddress, r.userLayout.UsedAddress, r.userLayout.AvailableAddress = request.getUint64(8), request.getUint64(16), request.getUint64(24)
 	r.isUsedLogged, r.usedLogAddress = request.getUint32(4)&vringFlagLog != 0, request.getUint64(32)
-	if isInROM := c.isUsedRingInROM(r); isInROM && r.isUsedLogged && !r.isArmed {
-		// Only a failed start keeps QEMU from syncing this ring in the migration that is in progress.
-		return fmt.Errorf("the used ring at %#x is in ROM, where the dirty log does not cover it", r.usedLogAddress)
-	} else if isInROM != r.isInROM {
+	// The result is published first, so that a migration either finds it or has set ExpectsDirtyLog.
+	if isInROM := c.isUsedRingInROM(r); isInROM != r.isInROM {
 		r.isInROM = isInROM
 		c.publishRingInROM()
+	}
+	if r.isInROM && !r.isArmed && (r.isUsedLogged || c.device.ExpectsDirtyLog()) {
+		// Only a failed start keeps QEMU from syncing this ring in the migration that is in progress.
+		return fmt.Errorf("the used ring at %#x is in ROM, where the dirty log does not cover it", r.usedLogAddress)
 	}
 	if !r.isRunning {
 		// This moves the page faults out of the start, which reports any error.

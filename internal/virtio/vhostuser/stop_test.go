@@ -54,3 +54,20 @@ func TestAGuardWithholdsTheRepliesToAStart(t *testing.T) {
 	storage.Release()
 	vm.waitForRequests(write)
 }
+
+func TestOnlyAFrontEndThatKeepsItsRegionHasNotResetTheDevice(t *testing.T) {
+	vm, host, _ := newRunningVM(t)
+	for _, isReset := range []bool{false, true, false} {
+		host.restartAgent()
+		host.device.SetFrontEndGuard(blk.FrontEndGuard{AdmitConnection: func(*net.UnixConn) bool { return true }, WaitForStart: func(context.Context) error { return nil }})
+		require.True(t, host.device.MayBeReset())
+		vm.connect(host)
+		vm.startQueues(vm.getUsedIndexes())
+		vm.stopQueues()
+		if isReset {
+			require.NoError(t, vm.setup.Inflight.File.Close())
+			vm.setup.Inflight = nil
+		}
+		require.Equal(t, isReset, host.device.MayBeReset())
+	}
+}

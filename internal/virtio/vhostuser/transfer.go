@@ -24,6 +24,8 @@ type ConnectionState struct {
 	DirtyLogFD                                        int
 	DirtyLogOffset, DirtyLogBytes                     uint64
 	Rings                                             []ringState
+	// RegionProbeFD is nil instead of noFD, as from release 0.4.0.
+	RegionProbeFD *int `json:",omitempty"`
 }
 
 type regionState struct {
@@ -63,6 +65,9 @@ func (p *Pause) Export() (state *ConnectionState, fds []int) {
 	}
 	c.suspendDevice()
 	state.RequestFD = addFD(c.requests.fd)
+	if c.regionProbe != nil {
+		state.RegionProbeFD = new(addFD(int(c.regionProbe.Fd())))
+	}
 	if c.memory != nil {
 		regions, regionFDs := c.memory.ListFiles()
 		for index, region := range regions {
@@ -143,6 +148,9 @@ func (c *connection) restoreState(inherited *InheritedConnection) (err error) {
 	c.hasNegotiated, c.hasOwner, c.hasExactBases = state.HasNegotiated, state.HasOwner, state.HasExactBases
 	c.device.SetHandshake(c.hasNegotiated)
 	c.requests.setFD(inherited.takeFD(state.RequestFD))
+	if state.RegionProbeFD != nil {
+		c.setRegionProbe(os.NewFile(uintptr(inherited.takeFD(*state.RegionProbeFD)), "inflight"))
+	}
 	if len(state.Regions) > 0 {
 		regions, fds := make([]guestmem.Region, len(state.Regions)), make([]int, len(state.Regions))
 		for index, region := range state.Regions {

@@ -18,12 +18,13 @@ import (
 
 const (
 	// maxReleaseDelay is the time from the stop of a disk to the release of the lease, if one pause has caused both.
+	// It matters for a guest that stops a disk without a reset.
 	maxReleaseDelay = 200 * time.Millisecond
 	// terminationPollInterval delays the end of a frozen source, but not its guest.
 	terminationPollInterval = 10 * time.Millisecond
 )
 
-// hadStartedDisk reports whether the stop of the vCPUs in the current attempt has stopped a disk.
+// hadStartedDisk reports whether the stop of the vCPUs in the current attempt has stopped a disk, which a resume would start.
 func (i *instance) hadStartedDisk() bool {
 	releaseTime := time.Now()
 	i.driver.read(func() {
@@ -31,7 +32,7 @@ func (i *instance) hadStartedDisk() bool {
 			releaseTime = i.releaseTime
 		}
 	})
-	return !i.config.Disks.GetStopTime(releaseTime.Add(-maxReleaseDelay)).IsZero()
+	return i.config.Disks.HasPausedDevice(releaseTime.Add(-maxReleaseDelay))
 }
 
 // freezeSource needs the mutex. It lasts until thawSource, also under the next agent.

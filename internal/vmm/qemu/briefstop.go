@@ -50,10 +50,22 @@ func (i *instance) endStaleDirtyLog(ctx context.Context) error {
 	return err
 }
 
+// guardRings keeps the guest from starting a ring that aborts QEMU's dirty log, until endMigration. Before 9.1, the failed start would abort QEMU too.
+func (i *instance) guardRings() error {
+	if i.disks == nil {
+		return nil
+	}
+	i.disks.SetExpectsDirtyLog(i.version.isAtLeast(9, 1))
+	return i.disks.CheckRingsLoggable()
+}
+
 // startDirtyLog runs start, which sends `migrate`. Until it returns, the stream must be unread
 // and smaller than the first round, so that QEMU cannot save the guest before the `cont`.
 func (i *instance) startDirtyLog(ctx context.Context, start func() error) error {
 	// After an error, endMigration ends the stop.
+	if err := i.guardRings(); err != nil {
+		return err
+	}
 	if err := i.endStaleDirtyLog(ctx); err != nil {
 		return err
 	} else if !i.canAbortInDirtyLog() {

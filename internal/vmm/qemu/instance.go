@@ -61,6 +61,8 @@ type instance struct {
 	hasKeptDisks bool
 	// duplicateDiskSockets is that of vmm.Config, or nil.
 	duplicateDiskSockets func() []*os.File
+	// disks is that of vmm.Config, or nil.
+	disks vmm.Disks
 	// removalHolders maps the id of a disk whose removal is pending to the function that stops its socket holder.
 	removalHolders sync.Map
 	// cancelledPauseTime is the start of a pause that the adoption has ended, or zero.
@@ -193,6 +195,7 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 		return err
 	}
 	i.spec, i.nicCount, i.threads = config.Spec.GetQemu(), len(config.Spec.Nics), i.findThreads(ctx)
+	i.disks = config.Disks
 	i.memoryBytes, i.duplicateDiskSockets = config.Spec.MemoryBytes+i.machine.GetMemoryPaddingBytes(), config.DuplicateDiskSockets
 	go i.watchState(config.OnGuestState)
 	if i.serial != nil {

@@ -100,6 +100,9 @@ func (i *instance) endMigration(ctx context.Context, discarded <-chan struct{}) 
 			return err
 		}
 	}
+	if i.disks != nil {
+		i.disks.SetExpectsDirtyLog(false)
+	}
 	select {
 	case <-discarded:
 		i.hasStaleDirtyLog.CompareAndSwap(false, i.hasSuspended.Load())
