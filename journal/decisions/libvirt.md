@@ -103,4 +103,4 @@ Two failures were the tests' own. `virsh destroy` right after a start of libvirt
 
 ## Next
 
-KVM, libvirtd itself under systemd, AppArmor and vhost-net are untested. A rollback after the destination's QEMU has announced the guest's address is corrected only by the guest's next frame. `--moved-externally` cannot be changed after the creation.
+KVM, libvirtd itself under systemd, AppArmor and vhost-net are untested. `--moved-externally` cannot be changed after the creation.

@@ -19,8 +19,8 @@ Only the last was built.
 
 ## Design
 
-QEMU saves the whole RAM block, with the 128 KiB that the video window of a PC covers. SeaBIOS has its SMRAM in the lower half. The stamp is at `0xb7fc0`, in the monochrome window.
-We wrongly believed that no guest reaches it: [one without a VGA device does](../bugs/libvirt/guest-overwrites-stamp.md), so each stop of a disk writes it again.
+QEMU saves the whole RAM block, with the 128 KiB that the video window of a PC covers. SeaBIOS has its SMRAM in the lower half. The stamp was at first 24 bytes at `0xb7fc0`, in the monochrome window.
+We wrongly believed that no guest reaches it. [One without a VGA device does](../bugs/libvirt/guest-overwrites-stamp.md), so it now has six copies, and replaces nothing that the guest has written.
 
 - The first start of a disk after each lease draws a new stamp, before any request. So images with one stamp have seen the same disks.
 - The memory has the old and the new stamp until the agent has saved the new one, so the agent can die at any step.
@@ -31,6 +31,6 @@ We wrongly believed that no guest reaches it: [one without a VGA device does](..
 
 ## Cost
 
-An outdated image is refused after its load instead of before. Each resume writes the instance's state twice more, on tmpfs; in a migration once. An id of 0.4.0 has one of the two prefixes with a chance of 2⁻²³, and its image is then refused. Two stamps are equal with a chance of 2⁻³², and the rings must then match too.
+An outdated image is refused after its load instead of before. Each resume writes the instance's state twice more, on tmpfs; in a migration once. An id of 0.4.0 has one of the two bound prefixes with a chance of 2⁻²³, and its image is then refused. Two stamps are equal with a chance of 2⁻³², and the rings must then match too.
 
 If the hook cannot read `/proc`, an image with the right id in its XML is restored as before. That is untested under AppArmor and SELinux, as are KVM and huge pages.

@@ -34,6 +34,6 @@ Each domain has one more process, with 3 threads and 2.5 MB of private memory. I
 
 ## What is left
 
-A save [still crashes QEMU 11.1](../bugs/libvirt/save-in-paused-reconnect.md) while the agent and the holder are both dead.
+A save [still crashes QEMU 11.1](../bugs/libvirt/save-in-paused-reconnect.md) while the agent and the holder are both dead, so hosts now refuse that version by default as well.
 
 A domain that is suspended at the upgrade keeps the holder of release 0.4.0 until it resumes. If QEMU had reconnected in that pause, a save still crashes it, as it did after any restart of that release's agent. Ending the old holder at the adoption would disconnect every suspended domain for a second instead.

@@ -9,7 +9,7 @@ The edge cases and constants behind `docs/vms.md` and `docs/internals/qemu.md`, 
 | The guest | VM state | Afterwards |
 |---|---|---|
 | Powers itself off | `stopped` | `vm start` boots it. |
-| Suspends to RAM | `suspended` | A migration wakes it. Until then, stopping it needs `--force`. SeaBIOS leaves the ACPI registers unmapped on resume, so the agent stops the guest for some milliseconds and maps them again. A power-off before that has no effect, and Linux repeats it once, after 10 s. |
+| Suspends to RAM | `suspended` | A migration wakes it. Until then, stopping it needs `--force`. SeaBIOS leaves the ACPI registers unmapped on resume, so an ACPI method maps them again. A guest that booted under 0.4.0 lacks it, and its agent stops it for some milliseconds to do so. |
 | Panics, and has the `pvpanic` driver | `crashed` | It keeps running and can migrate, so its console and crash dump are kept. It is `running` again once it reboots itself. |
 | Has a KVM internal error | `lost` | The agent ends QEMU. `vm start` boots it. |
 

@@ -3,6 +3,7 @@
 package libvirt
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -26,4 +27,26 @@ func TestASaveOfAPausedDomainWithoutItsAgentAndHolder(t *testing.T) {
 	}
 	d.restartAgent()
 	knownissue.ExpectFailure(t, "save-in-paused-reconnect", violation)
+}
+
+// The guest clears the bus master bit of its only started disk many times a second.
+func TestAReleasedSourceWhoseGuestHasDisabledItsLastDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it boots a guest")
+	}
+	t.Parallel()
+	const maxMigrationCount = 20
+	d := startCluster(t, 2).createDomain("database")
+	d.boot()
+	device := d.runInGuest("basename $(readlink /sys/block/vdc/device)")
+	d.unbindDisks()
+	d.runInGuest("cd /sys/bus/virtio/drivers/virtio_blk; config=$(readlink -f ../../devices/" + device + ")/../config; (while :; do echo " + device + " >bind; " +
+		`printf '\3' | dd of=$config bs=1 seek=4; sleep 0.1; echo ` + device + ` >unbind; printf '\7' | dd of=$config bs=1 seek=4; done) >/dev/null 2>&1 &`)
+	var violation error
+	for index := 0; index < maxMigrationCount && violation == nil; index++ {
+		if d.resumeReleasedSource() == nil {
+			violation = errors.New("the monitor has resumed the source")
+		}
+	}
+	knownissue.ExpectFailure(t, "released-source-without-bus-master", violation)
 }

@@ -58,12 +58,17 @@ func TestAReleasedSourceDoesNotRunAfterAResetOfItsLastDisk(t *testing.T) {
 	d.unbindDisks()
 	d.runInGuest("cd /sys/bus/virtio/drivers/virtio_blk; (while :; do echo " + device + " >bind; echo " + device + " >unbind; sleep 0.1; done) >/dev/null 2>&1 &")
 	for range 4 {
-		source := d.migrateWithoutConfirmation()
-		output, err := source.tryVirsh("qemu-monitor-command", d.name, "--hmp", "cont")
-		require.Error(t, err, "QEMU is killed before it statuses: %s", output)
-		d.WaitUntil("the source has ended", func() bool { return source.runVirsh("list", "--name") == "" && d.GetVM(d.name).MigrationId == 0 })
-		d.forgetProcesses(source)
+		require.Error(t, d.resumeReleasedSource(), "QEMU is killed before it answers")
 	}
+}
+
+// resumeReleasedSource moves the domain, and returns the result of the monitor's `cont` on its source.
+func (d *domain) resumeReleasedSource() error {
+	source := d.migrateWithoutConfirmation()
+	_, err := source.tryVirsh("qemu-monitor-command", d.name, "--hmp", "cont")
+	d.WaitUntil("the source has ended", func() bool { return source.runVirsh("list", "--name") == "" && d.GetVM(d.name).MigrationId == 0 })
+	d.forgetProcesses(source)
+	return err
 }
 
 func TestAReloadedAgentFreezesNoSourceWithAStartedDisk(t *testing.T) {

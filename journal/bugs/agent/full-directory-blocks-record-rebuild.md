@@ -4,6 +4,6 @@
 
 **Cause.** The damaged file kept the blocks that were reserved for the record.
 
-**Fix.** Once the guest is seen to run, the agent empties that file before it writes the new record. The rebuild still waits for one free inode. No fix of that was tried. Removing the file first is unsafe, because after a crash only it shows that the VM's grant floor is unknown. Renaming it to the log's second file was rejected by reading: a Hello finds held copies by that file's name, so it would omit a running guest until the rebuild succeeds.
+**Fix.** Once the guest is seen to run, the agent empties that file before it writes the new record. Once that is in place, the emptied file becomes the log's second file, so the rebuild needs no free inode either (`record-rebuild-needs-an-inode`). Removing the file first would be unsafe, because after a crash only it shows that the VM's grant floor is unknown. If the rebuild fails later, the record is marked as damaged again.
 
-**Test.** `TestDamagedRecordIsRebuiltInAFullRuntimeDirectory`. `TestDamagedRecordIsRebuiltWithoutAFreeInode` shows the remaining wait, `record-rebuild-needs-an-inode`, and is expected to fail.
+**Test.** `TestDamagedRecordIsRebuiltInAFullRuntimeDirectory` and `TestDamagedRecordIsRebuiltWithoutAFreeInode`.

@@ -6,6 +6,10 @@
 
 **Fix.** It does so within half a second of each wake-up, adoption and arrival, before any next migration or power button. Registers that the guest has moved elsewhere are left alone.
 
-**Still open,** as `woken-guest-halts-without-agent`. A power-off before the mapping writes to no device, so nothing can find it later. Linux repeats it after 10 s: with an agent that returned after 3 s, the VM stopped on all three versions. The guest halts if the agent is down for longer (`TestWokenGuestPowersOffWhileItsAgentIsDown`), or if its system writes only once.
+**Without an agent** (`woken-guest-halts-without-agent`), a power-off before the mapping wrote to no device, so nothing could find it later. Linux repeats it once, after 10 s, and then halts.
 
-**Test.** `TestGuestThatWasSuspendedCanPowerOff`, on three versions.
+**Second fix.** A BIOS guest now gets an ACPI table with the method `_WAK`, which its system calls at each wake-up. It maps the registers and clears the power button's status. The guest's hardware and the migration stream do not change. Turning off suspend to RAM was rejected, since it removes a documented state.
+
+**Cost.** A guest that booted under an earlier release, or last reset on such a host, depends on its agent until its next boot.
+
+**Tests.** `TestWokenGuestPowersOffWhileItsAgentIsDown`, on three versions. `TestGuestThatWasSuspendedCanPowerOff` hides the table from its guest.

@@ -6,6 +6,8 @@
 
 **Fix.** The back end knows the used ring's guest address. While such a ring is started, the source refuses the attempt directly before `migrate`, as a permanent failure of the VM. If the guest starts one during pre-copy, the back end fails that start, so QEMU does not sync it. The attempt then completes or rolls back.
 
-**Cost.** That guest cannot move until it resets the disk. A ring that is started in the milliseconds between the check and QEMU's start of the dirty log still aborts its own QEMU: an error reply to that start aborts versions before 9.1 too.
+**Cost.** That guest cannot move until it resets the disk.
 
-**Test.** `TestMigrationDoesNotKillAGuestWithARingInROM`, on three versions.
+**Between the check and the dirty log,** a start still aborted QEMU. The source now repeats the check directly before `migrate`, and from QEMU 9.1 on the back end fails such starts from then on. Before 9.1 a window of milliseconds remains, because an error reply aborts those versions too.
+
+**Test.** `TestMigrationDoesNotKillAGuestWithARingInROM`, on three versions. For that window, `TestARingInROMIsEitherReportedOrRefusedBeforeTheDirtyLog` and `TestRingsAreGuardedFromBeforeTheDirtyLogUntilItsEnd`.
