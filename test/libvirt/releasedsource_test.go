@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,4 +95,42 @@ func (d *domain) forgetProcesses(h *host) {
 	d.observer.update(func() {
 		d.observer.processes = slices.DeleteFunc(d.observer.processes, func(p *qemuProcess) bool { return p.host == h })
 	})
+}
+
+// The source has sent its memory, and waits for the destination's frozen libvirtd.
+func TestASourceThatTheMonitorResumesBeforeTheHandoffKeepsItsGuest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it boots a guest")
+	}
+	t.Parallel()
+	for _, hasStartedDisk := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasStartedDisk=", hasStartedDisk), func(t *testing.T) {
+			d := startCluster(t, 2).createDomain("database")
+			if d.boot(); !hasStartedDisk {
+				d.unbindDisks()
+			}
+			for _, stopsAgain := range []bool{false, true} {
+				source, destination := d.host, d.getOtherHost()
+				client := source.newCommand(d.Context, append([]string{"virsh"}, d.listMigrateArguments(destination.getURI(), "--p2p", "--bandwidth=1")...)...)
+				d.WaitForSignal("memory is copied", d.startUntilCopy(client))
+				require.NoError(t, destination.libvirtd.command.Process.Signal(syscall.SIGSTOP))
+				source.runVirsh("migrate-setspeed", d.name, "10000")
+				d.WaitUntil("the source has sent its memory", func() bool { return !d.observer.listProcesses(d.name)[1].migratedTime.IsZero() })
+				d.WaitUntil("the monitor has resumed the source", func() bool {
+					_, err := source.tryVirsh("qemu-monitor-command", d.name, "--hmp", "cont")
+					return err == nil && d.observer.listProcesses(d.name)[0].isRunning
+				})
+				marker := fmt.Sprint(stopsAgain)
+				if d.runInGuest("echo " + marker + " >/tmp/marker"); stopsAgain {
+					source.runVirsh("qemu-monitor-command", d.name, "--hmp", "stop")
+					d.WaitUntil("libvirt has seen the stop", func() bool { return source.runVirsh("domstate", d.name) == "paused" })
+				}
+				require.NoError(t, destination.libvirtd.command.Process.Signal(syscall.SIGCONT))
+				require.Error(t, client.Wait(), "the destination has older memory")
+				_, _ = source.tryVirsh("resume", d.name) // It may run already.
+				require.Equal(t, "runs", d.waitForOutcome(faultCase{}))
+				require.Equal(t, marker, d.runInGuest("cat /tmp/marker"))
+			}
+		})
+	}
 }

@@ -255,6 +255,9 @@ func (i *instance) Migrate(ctx context.Context, stream vmm.Stream, options vmm.M
 	var firstImageID uint64
 	i.driver.update(func() { i.mayHaveJob, firstImageID = true, i.saved.ImageID })
 	stream.ReportRound()
+	watchCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go i.watchResumes(watchCtx)
 	getRefusal, stopWatching := i.watchProgress(ctx, stream)
 	defer stopWatching()
 	var report loadReport

@@ -35,6 +35,28 @@ func (i *instance) hadStartedDisk() bool {
 	return i.config.Disks.HasPausedDevice(releaseTime.Add(-maxReleaseDelay))
 }
 
+// watchResumes fails the current attempt if libvirt reports a resume before ctx ends. QEMU may have sent the memory by then.
+// A guest with a started disk does not depend on it.
+func (i *instance) watchResumes(ctx context.Context) {
+	// The migration fails too if libvirtd does.
+	_ = i.useDomain(ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
+		events, err := client.LifecycleEvents(ctx)
+		if err != nil {
+			return err
+		}
+		for event := range events {
+			if event.Dom.UUID == domain.UUID && event.Event == int32(golibvirt.DomainEventResumed) {
+				i.driver.read(func() {
+					if ctx.Err() == nil {
+						i.saved.Gate.RecordResume()
+					}
+				})
+			}
+		}
+		return nil
+	})
+}
+
 // freezeSource needs the mutex. It lasts until thawSource, also under the next agent.
 func (i *instance) freezeSource() error {
 	i.saved.IsHandedOver, i.saved.IsFrozen = true, true
@@ -69,6 +91,9 @@ func (i *instance) watchTermination() {
 func (i *instance) WaitForStart(ctx context.Context) error {
 	var leaseErr error
 	err := i.driver.waitUntil(ctx, func() bool {
+		if i.isMigrating && i.stopCount > i.stopCountAtAttempt {
+			i.saved.Gate.RecordResume()
+		}
 		if i.isHandedOver && !i.hasBypassedLease {
 			i.hasBypassedLease = true
 			i.driver.notifyWaiters()

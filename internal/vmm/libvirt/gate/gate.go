@@ -61,6 +61,9 @@ func (g *Gate) HasRequest() bool { return g.hasRequest }
 // BeginMigration precedes the first byte of an outgoing migration.
 func (g *Gate) BeginMigration() { g.hasGrantedInMigration = false }
 
+// RecordResume follows a start of the vCPUs that has asked for no lease.
+func (g *Gate) RecordResume() { g.hasGrantedInMigration = true }
+
 // CheckMigration returns ErrResumed if the memory that the destination gets may be outdated.
 func (g *Gate) CheckMigration() error {
 	if g.hasGrantedInMigration {
