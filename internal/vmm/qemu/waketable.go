@@ -3,6 +3,7 @@ package qemu
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 
@@ -12,14 +13,14 @@ import (
 // SeaBIOS leaves the ACPI registers unmapped after a resume from RAM. The guest's system then calls the
 // method _WAK, which maps them without an agent. restoreACPIRegisters serves a guest that has booted without it.
 
-// acpiBaseAddress is acpiBaseRegister in the memory-mapped configuration space, which SeaBIOS does restore.
-const acpiBaseAddress = 0xb00f_8040
+// bridgePath is \_SB.PCI0.SF8, QEMU's LPC bridge, as the start of a name with 4 segments.
+const bridgePath = "\\/\x04_SB_PCI0SF8_"
 
 // Opcodes and operands of ACPI's machine language.
 const (
 	amlDoubleWord, amlPackage, amlMethod, amlStore, amlReturn = 0x0c, 0x12, 0x14, 0x70, 0xa4
 	amlExtension, amlRegion, amlField                         = 0x5b, 0x80, 0x81
-	amlSystemMemory, amlSystemIO                              = 0, 1
+	amlSystemIO, amlPCIConfig                                 = 1, 2
 )
 
 func encodeInteger(value uint32) []byte {
@@ -39,12 +40,12 @@ func encodeWakeTable() (table []byte) {
 		space, sizeBytes byte
 		address, value   uint32
 	}{
-		{amlSystemMemory, 2, acpiBaseAddress, acpiBasePort | 1},
-		{amlSystemMemory, 1, acpiBaseAddress + acpiControlRegister - acpiBaseRegister, acpiDecodeBit},
+		{amlPCIConfig, 2, acpiBaseRegister & 0xff, acpiBasePort | 1},
+		{amlPCIConfig, 1, acpiControlRegister & 0xff, acpiDecodeBit},
 		// QEMU records a wake-up as a press of the button, which the guest could not clear.
 		{amlSystemIO, 2, acpiStatusPort, powerButtonBit},
 	} {
-		regionName, fieldName := []byte{'D', 'L', 'R', '0' + byte(index)}, []byte{'D', 'L', 'F', '0' + byte(index)}
+		regionName, fieldName := fmt.Append(nil, bridgePath, "DLR", index), fmt.Append(nil, "DLF", index)
 		table = slices.Concat(table,
 			[]byte{amlExtension, amlRegion}, regionName, []byte{register.space}, encodeInteger(register.address), encodeInteger(uint32(register.sizeBytes)),
 			// The access types of a byte and of a word equal their sizes.

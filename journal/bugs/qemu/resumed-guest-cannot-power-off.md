@@ -8,7 +8,7 @@
 
 **Without an agent** (`woken-guest-halts-without-agent`), a power-off before the mapping wrote to no device, so nothing could find it later. Linux repeats it once, after 10 s, and then halts.
 
-**Second fix.** A BIOS guest now gets an ACPI table with the method `_WAK`, which its system calls at each wake-up. It maps the registers and clears the power button's status. The guest's hardware and the migration stream do not change. Turning off suspend to RAM was rejected, since it removes a documented state.
+**Second fix.** A BIOS guest now gets an ACPI table with the method `_WAK`, which its system calls at each wake-up. It maps the registers and clears the power button's status. A first form wrote to the memory-mapped configuration space, which SeaBIOS does not restore either. The guest's hardware and the migration stream do not change. Turning off suspend to RAM was rejected, since it removes a documented state.
 
 **Cost.** A guest that booted under an earlier release, or last reset on such a host, depends on its agent until its next boot.
 
