@@ -1070,7 +1070,9 @@ type QemuMachine struct {
 	// The size of the flash memory for UEFI variables. Its contents move with the guest.
 	UefiVariablesBytes uint64 `protobuf:"varint,10,opt,name=uefi_variables_bytes,json=uefiVariablesBytes,proto3" json:"uefi_variables_bytes,omitempty"`
 	// Absent if it is unknown.
-	Cpu           *QemuCpu `protobuf:"bytes,11,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	Cpu *QemuCpu `protobuf:"bytes,11,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	// QEMU's ids of the attached disks that the guest has ejected, sorted. Only a migration's description has them.
+	EjectedDisks  []string `protobuf:"bytes,12,rep,name=ejected_disks,json=ejectedDisks,proto3" json:"ejected_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1187,13 @@ func (x *QemuMachine) GetUefiVariablesBytes() uint64 {
 func (x *QemuMachine) GetCpu() *QemuCpu {
 	if x != nil {
 		return x.Cpu
+	}
+	return nil
+}
+
+func (x *QemuMachine) GetEjectedDisks() []string {
+	if x != nil {
+		return x.EjectedDisks
 	}
 	return nil
 }
@@ -1752,7 +1761,7 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\tcpu_model\x18\x05 \x01(\tR\bcpuModel\x122\n" +
 	"\bfirmware\x18\x06 \x01(\x0e2\x16.drainless.v1.FirmwareR\bfirmware\"=\n" +
 	"\vLibvirtSpec\x12.\n" +
-	"\x13is_moved_externally\x18\x01 \x01(\bR\x11isMovedExternally\"\xdf\x03\n" +
+	"\x13is_moved_externally\x18\x01 \x01(\bR\x11isMovedExternally\"\x84\x04\n" +
 	"\vQemuMachine\x12!\n" +
 	"\fmachine_type\x18\x01 \x01(\tR\vmachineType\x12\x1b\n" +
 	"\tcpu_model\x18\x02 \x01(\tR\bcpuModel\x12\x1d\n" +
@@ -1767,7 +1776,8 @@ const file_api_v1_types_proto_rawDesc = "" +
 	"\rmin_ring_size\x18\t \x01(\rR\vminRingSize\x120\n" +
 	"\x14uefi_variables_bytes\x18\n" +
 	" \x01(\x04R\x12uefiVariablesBytes\x12'\n" +
-	"\x03cpu\x18\v \x01(\v2\x15.drainless.v1.QemuCpuR\x03cpu\"\x7f\n" +
+	"\x03cpu\x18\v \x01(\v2\x15.drainless.v1.QemuCpuR\x03cpu\x12#\n" +
+	"\rejected_disks\x18\f \x03(\tR\fejectedDisks\"\x7f\n" +
 	"\aQemuCpu\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\rR\x06family\x122\n" +
 	"\x15physical_address_bits\x18\x02 \x01(\rR\x13physicalAddressBits\x12(\n" +

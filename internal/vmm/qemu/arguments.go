@@ -67,10 +67,11 @@ func buildArguments(plan launchPlan) []string {
 	reconnectName, reconnectValue := getReconnectOption(plan.version)
 	for index, disk := range config.Spec.Disks {
 		id := getDiskID(config.Spec, index)
-		arguments = append(arguments,
-			"-chardev", fmt.Sprintf("socket,id=%s,path=%s,%s=%d", id, escapeOptionValue(config.DiskSockets[index]), reconnectName, reconnectValue),
-			"-device", fmt.Sprintf("vhost-user-blk-pci,id=%s,chardev=%[1]s,num-queues=%d,queue-size=%d,bootindex=%d",
+		arguments = append(arguments, "-chardev", fmt.Sprintf("socket,id=%s,path=%s,%s=%d", id, escapeOptionValue(config.DiskSockets[index]), reconnectName, reconnectValue))
+		if disk.BridgeSlot == 0 || !slices.Contains(plan.machine.EjectedDisks, id) {
+			arguments = append(arguments, "-device", fmt.Sprintf("vhost-user-blk-pci,id=%s,chardev=%[1]s,num-queues=%d,queue-size=%d,bootindex=%d",
 				id, disk.QueueCount, max(disk.GetRingSize(), plan.machine.MinRingSize), index+1)+formatDiskAddress(disk))
+		}
 	}
 	arguments = append(arguments, buildNICArguments(plan)...)
 	if plan.machine.HasPanicDevice {

@@ -61,16 +61,21 @@ func checkBridgeSlots(spec *apiv1.VmSpec) error {
 	return nil
 }
 
-// findDisk reports which of the two parts of a disk exist.
-func (i *instance) findDisk(ctx context.Context, id string) (hasSocket, hasDevice bool, err error) {
-	type socket struct{ Label string }
-	type device struct{ Name string }
-	var sockets []socket
-	var devices []device
+type diskSocket struct{ Label string }
+type diskDevice struct{ Name string }
+
+// listDiskParts also returns the sockets and devices that are no disks.
+func (i *instance) listDiskParts(ctx context.Context) (sockets []diskSocket, devices []diskDevice, err error) {
 	if err = i.qmp.execute(ctx, "query-chardev", nil, &sockets); err == nil {
 		err = i.qmp.execute(ctx, "qom-list", object{"path": "/machine/peripheral"}, &devices)
 	}
-	return slices.Contains(sockets, socket{id}), slices.Contains(devices, device{id}), err
+	return sockets, devices, err
+}
+
+// findDisk reports which of the two parts of a disk exist.
+func (i *instance) findDisk(ctx context.Context, id string) (hasSocket, hasDevice bool, err error) {
+	sockets, devices, err := i.listDiskParts(ctx)
+	return slices.Contains(sockets, diskSocket{id}), slices.Contains(devices, diskDevice{id}), err
 }
 
 // AddDisk implements vmm.DiskPlugger.
@@ -100,6 +105,7 @@ func (i *instance) AddDisk(ctx context.Context, spec *apiv1.VmSpec, index int, s
 			return err
 		}
 	}
+	i.ejections.forgetDisk(id)
 	return i.qmp.execute(ctx, "device_add", object{
 		"driver": "vhost-user-blk-pci", "id": id, "chardev": id, "bus": diskBridgeID, "addr": fmt.Sprintf("%#x", disk.BridgeSlot),
 		"num-queues": disk.QueueCount, "queue-size": max(disk.GetRingSize(), i.machine.MinRingSize),
@@ -116,6 +122,7 @@ func (i *instance) RemoveDisk(ctx context.Context, spec *apiv1.VmSpec, index int
 			return err
 		case !hasSocket:
 			i.stopRemovalHolder(id)
+			i.ejections.forgetDisk(id)
 			return nil
 		case !hasDevice:
 			err = i.qmp.execute(ctx, "chardev-remove", object{"id": id}, nil)
@@ -134,19 +141,6 @@ func (i *instance) RemoveDisk(ctx context.Context, spec *apiv1.VmSpec, index int
 		}
 	}
 	return vmm.ErrDiskInUse
-}
-
-// checkPendingRemovals fails a migration whose destination would create a disk that the guest has released.
-// The next RemoveDisk ends that state. Without a pending removal it sends no command.
-func (i *instance) checkPendingRemovals(ctx context.Context) error {
-	for id := range i.removalHolders.Range {
-		if _, hasDevice, err := i.findDisk(ctx, id.(string)); err != nil {
-			return err
-		} else if !hasDevice {
-			return fmt.Errorf("the guest has released device %s, and can move once `vm detach` of that disk has completed", id)
-		}
-	}
-	return nil
 }
 
 // startRemovalHolder precedes a request that QEMU keeps until the guest answers or resets.

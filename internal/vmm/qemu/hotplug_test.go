@@ -2,10 +2,12 @@ package qemu
 
 import (
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/vmm"
@@ -45,7 +47,7 @@ func TestAddDiskIsRefusedForASuspendedGuest(t *testing.T) {
 	require.Empty(t, q.getChanges())
 }
 
-func TestDiskThatTheGuestHasReleasedFailsAttemptsUntilItsRemoval(t *testing.T) {
+func TestDiskThatTheGuestHasReleasedFailsOneAttemptAndIsThenOmitted(t *testing.T) {
 	i, q := newHotplugInstance(t, runStateRunning)
 	i.outgoing.sink = func(...[]byte) error { return nil }
 	spec := newSpecWithBridgeDisk(1)
@@ -55,17 +57,30 @@ func TestDiskThatTheGuestHasReleasedFailsAttemptsUntilItsRemoval(t *testing.T) {
 		defer q.mutex.Unlock()
 		q.diskSockets, q.diskDevices = sockets, devices
 	}
-	i.removalHolders.Store(id, func() {})
+	hasDestinationDevice := func() bool {
+		machine := &apiv1.QemuMachine{}
+		require.NoError(t, proto.Unmarshal(i.Describe(), machine))
+		arguments := buildArguments(launchPlan{Config: vmm.Config{Spec: spec, DiskSockets: []string{"0.sock", "1.sock"}}, machine: machine})
+		return strings.Contains(strings.Join(arguments, " "), "vhost-user-blk-pci,id="+id)
+	}
+	spec.Vmm = &apiv1.VmSpec_Qemu{Qemu: &apiv1.QemuSpec{}}
 	setDiskParts([]object{{"label": id}}, []object{{"name": id}})
+	require.NoError(t, i.checkEjections(t.Context()))
 	require.NoError(t, i.outgoing.sendGuestState(t.Context()), "a request that the guest ignores must not block a drain")
+	require.True(t, hasDestinationDevice())
 
 	setDiskParts([]object{{"label": id}}, nil)
 	require.ErrorContains(t, i.outgoing.sendGuestState(t.Context()), "has released")
+	require.False(t, hasDestinationDevice())
+	require.NoError(t, i.checkEjections(t.Context()))
+
+	i.ejections.forgetDisk(id) // As in the next agent.
 	_, err := i.StartOutgoing(t.Context(), nil)
 	require.ErrorContains(t, err, "has released")
 
 	setDiskParts(nil, nil)
 	require.NoError(t, i.RemoveDisk(t.Context(), spec, 1))
+	require.Empty(t, i.ejections.listDisks())
 	require.NoError(t, i.outgoing.sendGuestState(t.Context()))
 }
 

@@ -23,6 +23,7 @@ const maxRingSize = 1024
 // Describe implements vmm.Instance.
 func (i *instance) Describe() []byte {
 	machine := proto.CloneOf(i.machine)
+	machine.EjectedDisks = i.ejections.listDisks()
 	machine.Cpu = nil                        // It travels as vmm.Config.CPU.
 	description, _ := proto.Marshal(machine) // Its strings are valid UTF-8.
 	return description

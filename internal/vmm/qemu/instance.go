@@ -62,7 +62,8 @@ type instance struct {
 	// duplicateDiskSockets is that of vmm.Config, or nil.
 	duplicateDiskSockets func() []*os.File
 	// disks is that of vmm.Config, or nil.
-	disks vmm.Disks
+	disks     vmm.Disks
+	ejections ejections
 	// removalHolders maps the id of a disk whose removal is pending to the function that stops its socket holder.
 	removalHolders sync.Map
 	// cancelledPauseTime is the start of a pause that the adoption has ended, or zero.
@@ -383,7 +384,7 @@ func (i *instance) StartOutgoing(ctx context.Context, sink vmm.ChunkSink) (*outg
 	if err := i.waitUntilResumed(ctx); err != nil {
 		return nil, err
 	}
-	if err := i.checkPendingRemovals(ctx); err != nil {
+	if err := i.checkEjections(ctx); err != nil {
 		return nil, err
 	}
 	i.mutex.Lock()

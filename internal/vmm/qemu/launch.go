@@ -102,7 +102,7 @@ func (m *monitor) launchAndCheck(ctx context.Context, plan launchPlan) (*instanc
 	if err != nil {
 		return nil, err
 	}
-	guest.version = plan.version
+	guest.version, guest.ejections.diskIDs = plan.version, plan.machine.EjectedDisks
 	unavailableFeatures, err := guest.inspectMachine(ctx, plan.Spec)
 	if err == nil {
 		err = cmp.Or(m.checkMachine(plan, guest.machine, unavailableFeatures), guest.inspectRingSizes(ctx, plan))

@@ -159,7 +159,7 @@ func (i *instance) wakeGuest(ctx context.Context) error {
 func (o *outgoing) sendGuestState(ctx context.Context) error {
 	i := o.instance
 	hasSuspendRequest, err := i.flushGuestRequests(ctx)
-	switch err := cmp.Or(i.checkGuestAlive(), err, i.checkPendingRemovals(ctx)); {
+	switch err := cmp.Or(i.checkGuestAlive(), err, i.checkEjectionsInPause(ctx)); {
 	case err != nil:
 		return err
 	case hasSuspendRequest:

@@ -6,6 +6,8 @@
 
 **Fix.** If a removal is pending, the source looks for its device at the start of an attempt and again in the pause, and fails the attempt if it has gone. The controller completes the detachment before a later attempt. The source asks QEMU and does not wait for `DEVICE_DELETED`, which can follow the ejection late.
 
-**Cost.** One rolled-back attempt, and two QMP commands in the pause of a VM with a pending removal. Not covered: a disk that the guest ejects without a request. Refusing that one would let a guest block a drain for good.
+**Second fix.** That left out a disk that the guest ejects without a request, since refusing it would let a guest block a drain for good. And it refused every attempt once a restore of the controllers had dropped the detachment. The source now looks for all devices of the bridge, and names the ejected ones in its description of the machine. The destination omits those, so only the attempt that finds an ejection fails. The disk stays attached, and returns at the next cold start.
 
-**Test.** `TestDiskThatTheGuestHasReleasedFailsAttemptsUntilItsRemoval`.
+**Cost.** One failed attempt after an ejection, and after each restart of that guest's agent. Two QMP commands in the pause of a VM with a device on the bridge. A host with 0.4.0 refuses such a guest until `vm detach` of the disk.
+
+**Tests.** `TestDiskThatTheGuestHasReleasedFailsOneAttemptAndIsThenOmitted` and `TestDiskThatTheGuestHasEjectedDoesNotReturnInAMigration`.
