@@ -66,6 +66,9 @@ func (w *world) waitUntil(condition string, check func() bool) {
 		if w.Now() > deadline {
 			w.reportViolation(Liveness, "timeout until %s; leak: %q; VM: %v%s", condition, w.findLeak(), w.findVM(), w.describeStores()+"\nrecords: "+w.describeRecords())
 		}
+		if w.Now() > deadline-livenessTimeout/2 {
+			w.requestHeartbeats() // The leader sends some commands only after one.
+		}
 		w.RunUntil(interval, w.hasFailed)
 		w.members.checkQuorums()
 		w.sampleHealth()
