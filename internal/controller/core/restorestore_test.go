@@ -14,9 +14,10 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -272,6 +273,12 @@ func TestConfirmationEndsTheWaitForAStoreAfterARestore(t *testing.T) {
 	}
 }
 
+// disableRejoin keeps the records of backup from enabling feature.RevivedReplicas, as a store node of 0.4.0 does.
+func disableRejoin(c *coretest.Cluster, backup map[string][]byte) {
+	delete(backup, (&record.Feature{Name: feature.RevivedReplicas.Name}).GetKey())
+	c.Config.Features = slices.DeleteFunc(feature.List(), func(f feature.Feature) bool { return f.Name == feature.RevivedReplicas.Name })
+}
+
 func TestDeletionOnAMinorityLeavesARestoredDiskUsable(t *testing.T) {
 	coretest.RunWithBothRestores(t, 2, 3, func(t *testing.T, c *coretest.Cluster, takeBackup func() map[string][]byte) {
 		c.CreateVM("vm", "host-0")
@@ -282,6 +289,7 @@ func TestDeletionOnAMinorityLeavesARestoredDiskUsable(t *testing.T) {
 		coretest.MustCall(c, (*core.Core).DeleteVM, &apiv1.DeleteVmRequest{Name: "vm", DeleteDisks: true})
 		c.Sleep(time.Second)
 		c.SwitchStores(c.Stores[2:], c.Stores[:2])
+		disableRejoin(c, backup)
 		c.RestoreEtcd(backup)
 		c.Sleep(coretest.ReconnectDelay)
 		coretest.MustCall(c, (*core.Core).ConfirmStoreDown, &apiv1.ConfirmStoreDownRequest{Name: "store-2"})
@@ -315,11 +323,12 @@ func TestRestoredDiskGetsItsThirdReplicaOnTheNodeThatDeletedIt(t *testing.T) {
 	c.RestoreEtcd(backup)
 	c.GrantDisk("disk-0")
 	c.Sleep(time.Minute)
-	var violation error
-	if d := c.GetFirstDisk(); d.DegradedSegmentCount > 0 {
-		violation = fmt.Errorf("the disk is degraded: %s", d.Problem)
+	for range 2 {
+		require.Zero(t, c.GetFirstDisk().DegradedSegmentCount, c.GetFirstDisk().Problem)
+		require.EqualValues(t, 2, c.GetSegment("disk-0").Version)
+		c.RestartController(0)
+		c.Sleep(time.Minute)
 	}
-	knownissue.ExpectFailure(t, "tombstone-keeps-restored-disk-degraded", violation)
 }
 
 func TestNodeThatDeletedARestoredDiskCanBeAbandoned(t *testing.T) {
@@ -332,6 +341,7 @@ func TestNodeThatDeletedARestoredDiskCanBeAbandoned(t *testing.T) {
 	coretest.MustCall(c, (*core.Core).DeleteDisk, &apiv1.DeleteDiskRequest{Name: "disk-0"})
 	c.Sleep(time.Second)
 	c.SwitchStores(nil, c.Stores[:2])
+	disableRejoin(c, backup)
 	c.RestoreEtcd(backup)
 	c.Sleep(time.Second)
 	c.Stores[0].SendHeartbeat(&nodepb.SegmentReport{DiskId: diskID, ConfigurationVersion: 1, IsVoting: true, IsUnverified: true})

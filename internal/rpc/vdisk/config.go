@@ -96,6 +96,11 @@ func (c *SegmentConfig) IsJoint() bool { return c.Learner.Node != "" }
 // IsSeed reports whether the data of Members[slot] starts this generation.
 func (c *SegmentConfig) IsSeed(slot int) bool { return c.SeedSlots>>slot&1 != 0 }
 
+// HasRejoined reports whether this version has replaced the voter of slot, which may be any index, without a learner or a recovery.
+func (c *SegmentConfig) HasRejoined(slot int) bool {
+	return slot >= 0 && slot < ReplicaCount && c.Version > 1 && c.RecoveryGrant == 0 && c.Members[slot].JoinedVersion == c.Version
+}
+
 // ListMembers returns the voters, followed by the learner if there is one.
 func (c *SegmentConfig) ListMembers() []Member {
 	members := append(make([]Member, 0, ReplicaCount+1), c.Members[:]...)

@@ -19,10 +19,10 @@ var errDiskDeleted = errors.New("the disk was deleted")
 func (n *Node) ensureSegment(key engine.SegmentKey) (*segment, error) {
 	n.segmentMutex.Lock()
 	defer n.segmentMutex.Unlock()
-	if n.deletedDisks[key.Disk] {
+	s := n.segments[key]
+	if s == nil && n.deletedDisks[key.Disk] {
 		return nil, errDiskDeleted
 	}
-	s := n.segments[key]
 	if s == nil {
 		s = &segment{node: n, key: key}
 		n.segments[key] = s
@@ -263,6 +263,9 @@ func (n *Node) applyControllerToken(token []byte, command func(*segment) error) 
 	if err != nil {
 		return err
 	}
+	if err := n.reviveSegment(&config); err != nil {
+		return fmt.Errorf("revive segment %s: %w", getConfigKey(&config), err)
+	}
 	s, err := n.ensureSegment(getConfigKey(&config))
 	if err != nil {
 		n.deletionReports.add(&nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, IsDiskDeleted: true})
@@ -301,7 +304,7 @@ func (n *Node) DeleteDisk(disk vdisk.ID) error {
 	defer n.commitSegments()
 	n.segmentMutex.Lock()
 	defer n.segmentMutex.Unlock()
-	if n.deletedDisks[disk] {
+	if n.deletedDisks[disk] && !n.isDiskRevived(disk) {
 		return nil
 	}
 	tombstone := wire.Marshal(func(c *wire.Coder) { codeFormatVersion(c) })

@@ -173,7 +173,7 @@ func (n *Node) loadSegments() error {
 		if key.Index == diskTombstoneIndex {
 			continue
 		}
-		if n.deletedDisks[key.Disk] {
+		if n.deletedDisks[key.Disk] && !n.isDiskRevived(key.Disk) {
 			n.deleteObsoleteKey(key)
 		} else if key.Index == manifestIndex {
 			n.checkManifestKey(key)

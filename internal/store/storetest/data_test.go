@@ -375,3 +375,45 @@ func TestDeletedDiskStaysDeleted(t *testing.T) {
 		require.Zero(t, node.Engine.GetStatistics().LiveBytes)
 	}
 }
+
+func TestNodeThatHasDeletedADiskRejoinsOnlyTheSegmentsThatNameItAnew(t *testing.T) {
+	f := newCustomFixture(t, storetest.Config{}, 16, 8)
+	o := f.coldStart("a")
+	f.waitFor(f.submit(o, newWrite(0, 16, 1)))
+	require.NoError(t, f.Nodes[2].Replica.DeleteDisk(f.disk.ID))
+	f.Authority.ReplaceMember(f.disk, 0, 2, f.Nodes[2])
+	for range 2 {
+		f.waitUntil(func() bool { return f.isVoting(2) })
+		f.waitFor(f.submit(o, newWrite(4, 8, 2)))
+		require.NoError(t, f.Nodes[2].Replica.InstallSegment(f.disk.Tokens[1]))
+		f.RunFor(quietPeriod)
+		require.Len(t, f.Nodes[2].Replica.ListReports(), 1)
+		f.restartNode(2)
+		require.Equal(t, value(1), f.getStored(2, 0))
+	}
+	f.requireEveryPairReads(o, 3, 1, 2)
+
+	f.Authority.SetDown(true)
+	require.NoError(t, f.Nodes[2].Replica.DeleteDisk(f.disk.ID))
+	f.RunFor(quietPeriod)
+	f.restartNode(2)
+	require.Empty(t, f.Nodes[2].Replica.ListReports())
+	require.Zero(t, f.Nodes[2].Engine.GetStatistics().LiveBytes)
+}
+
+func TestRejoinEndsAlthoughASourceRestartsDuringItsCopy(t *testing.T) {
+	f := newFixture(t)
+	o := f.coldStart("a")
+	f.write(o, 0, 1)
+	f.RunFor(quietPeriod)
+	o.host.Crash()
+	f.Authority.ReleaseOwners(f.disk, 1)
+	require.NoError(t, f.Nodes[2].Replica.DeleteDisk(f.disk.ID))
+	f.hold(isPull)
+	f.Authority.ReplaceMember(f.disk, 0, 2, f.Nodes[2])
+	f.RunFor(quietPeriod)
+	f.restartNode(0)
+	f.releaseAll()
+	f.waitForRebuild()
+	f.requireEveryPairReads(f.coldStart("b"), 0, 1)
+}

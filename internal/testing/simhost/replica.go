@@ -117,7 +117,7 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 	}
 	key, signed := segmentKey{config.Disk, config.Index}, &signedConfig{config, token}
 	s.world.checkConfiguration(key, signed)
-	if s.image.deletedDisks[config.Disk] {
+	if s.image.deletedDisks[config.Disk] && !s.HasReplica(config.Disk, config.Index) && !config.HasRejoined(slices.IndexFunc(config.Members[:], s.isMember)) {
 		return &nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, IsDiskDeleted: true}
 	}
 	if s.image.replicas[key].config != nil && s.image.replicas[key].config.IsAbandonedBy(&config) {

@@ -3,6 +3,8 @@ package segments
 import (
 	"slices"
 
+	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -29,12 +31,33 @@ func (m *Manager) recordDeletedDisk(s *Store, d *Disk) {
 	m.config.NotifyDisk(d.Id, d.isDeleted)
 }
 
-// hasDeletedDisk reports whether s is known to have a tombstone of d, with which it refuses every replica of d.
+// hasDeletedDisk reports whether s is known to have a tombstone of d, with which it refuses every new replica of d but that of chooseRejoin.
 func (s *Store) hasDeletedDisk(d *Disk) bool {
 	return d.tombstoneIncarnations[s.Position.GetIncarnation()]
 }
 
-func (r *replica) isDeleted() bool { return r.store.hasDeletedDisk(r.group.disk) }
+// isDeleted is false for a replica that has rejoined since the deletion.
+func (r *replica) isDeleted() bool {
+	return r.reportedVersion == 0 && r.store.hasDeletedDisk(r.group.disk)
+}
+
+// chooseRejoin returns a successor in which a voter that has deleted the disk is a new member in the same slot, or nil.
+// It needs no learner: the other two vote, and no request can count on the former member.
+func (m *Manager) chooseRejoin(g *group) *record.Segment {
+	for slot := range g.getVoters() {
+		r := &g.replicas[slot]
+		first, second := g.getPeers(slot)
+		isSource := func(peer *replica) bool { return peer.isVoting() && !peer.isUnverified }
+		hasRejoined := g.Version > 1 && g.RecoveryGrantNumber == 0 && r.getMember().JoinedVersion == g.Version
+		if r.isDeleted() && r.isCurrent() && !hasRejoined && !r.store.IsRemoved && isSource(first) && isSource(second) && g.Learner == nil &&
+			r.store.hasSpace(g.getLiveBytes(), moveShare) && m.config.IsFeatureEnabled(feature.RevivedReplicas) {
+			next := g.newSuccessor()
+			next.Members[slot] = r.store.newMember(next.Version)
+			return next
+		}
+	}
+	return nil
+}
 
 // MayBeDeleted reports whether a quorum may have deleted the restored disk d. A Hello lists no tombstones, so a
 // connected voter shows its own only in its answer to a configuration. isAnswerPending is set until all have answered.

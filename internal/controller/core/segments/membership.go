@@ -62,7 +62,7 @@ func (m *Manager) chooseSuccessor(g *group) *record.Segment {
 		// An earlier election may have chosen a successor. Left unfinished, it would replace the next urgent one, and block surveys.
 		return g.newIdenticalSuccessor()
 	}
-	return cmp.Or(g.chooseAddressChange(), g.chooseGrowth())
+	return cmp.Or(m.chooseRejoin(g), g.chooseAddressChange(), g.chooseGrowth())
 }
 
 // chooseEndOfMove returns the promotion or the abandonment of the learner, or nil.
@@ -149,7 +149,7 @@ func (m *Manager) timeLearnerFailure(g *group) bool {
 // mustReplace reports whether the voter in slot has to move to another store.
 func (g *group) mustReplace(slot int) bool {
 	s := g.replicas[slot].store
-	return s.isDead || s.hasDeletedDisk(g.disk) || s.IsRemoved || s.isFailing || g.findDomainPeer(slot) != nil
+	return s.isDead || g.replicas[slot].isDeleted() || s.IsRemoved || s.isFailing || g.findDomainPeer(slot) != nil
 }
 
 // chooseMove returns a slot whose voter is to be replaced and the store to replace it with, or a nil store.
@@ -211,7 +211,8 @@ func (g *group) isValidSuccessor(next *record.Segment) bool {
 	}
 	for slot, member := range next.Members {
 		isPromoted := g.Learner != nil && next.Learner == nil && uint32(slot) == g.LearnerSlot && isSameMember(member, g.Learner)
-		if !isPromoted && !isSameMember(member, g.Members[slot]) {
+		hasRejoined := g.Learner == nil && next.Learner == nil && isSameDirectory(member, g.Members[slot]) && member.JoinedVersion == next.Version
+		if !isPromoted && !hasRejoined && !isSameMember(member, g.Members[slot]) {
 			return false
 		}
 	}
