@@ -122,6 +122,7 @@ func (c *Core) reconcileUnknownVM(placeholder *vm) {
 		if reason := text.TruncateReason(err.Error()); reason != placeholder.Reason {
 			placeholder.Reason = reason
 			c.config.Logger.Warn("a VM that has no record cannot be adopted", "host", h.Name, "vm_id", text.FormatID(vmID), "reason", reason)
+			c.surveyEarlierUsers(placeholder, h)
 		}
 		c.scheduleReconcile(placeholder, c.clock.Now().Add(adoptionRetryDelay))
 	}

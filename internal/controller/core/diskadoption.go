@@ -147,8 +147,18 @@ func (c *Core) verifyGrants(v *vm, h *host, reply *nodepb.CommandReply) (isValid
 	if reason := text.TruncateReason(fmt.Sprintf("%s reports it with other hardware than the record has, and %v", h.Name, err)); reason != v.Reason {
 		v.edit().Reason = reason
 		c.config.Logger.Warn("a copy cannot be adopted", "vm", v.Spec.Name, "host", h.Name, "error", err)
+		c.surveyEarlierUsers(v, h)
 	}
 	return false
+}
+
+// surveyEarlierUsers is for a copy on h that cannot be adopted. It may have fenced another VM, whose owner's report has spared that a survey.
+func (c *Core) surveyEarlierUsers(v *vm, h *host) {
+	for _, diskID := range c.listShownDisks(v, h) {
+		if d := c.disks[diskID]; d != nil && d.vm != nil && d.vm != v && d.vm.IsActive && d.vm.Owner.GrantNumber < h.reports[v.Spec.Id].GrantNumber {
+			d.vm.grants.Invalidate()
+		}
+	}
 }
 
 // adoptHardware gives v the hardware of an assignment that verifyGrants has accepted.

@@ -48,7 +48,7 @@ func (c *Core) ensureProofOfRelease(v *vm, h *host, assignment *nodepb.Assignmen
 	}
 	if surveyed.fenceNumber < grant.Number {
 		c.protectGrantedDisks(v, h, assignment)
-		c.scheduleReconcile(v, c.clock.Now().Add(claimSurveyInterval))
+		c.schedulePoll(v, claimSurveyInterval) // The return of a host that is not bound to v does not queue it.
 	}
 	return surveyed.fenceNumber >= grant.Number
 }

@@ -67,3 +67,26 @@ func TestHostThatOnlyTheReplicasKnowGetsARecord(t *testing.T) {
 	require.Contains(t, c.GetVM("vm").Reason, "host-1")
 	require.Contains(t, c.Etcd, hostKey)
 }
+
+func TestCopyWhoseFirstDiskAnotherVMHasFencedIsStoppedAfterARestore(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	deleted := c.CreateVM("deleted", "host-0")
+	c.CreateVM("user", "host-1")
+	c.StopAndWait("user")
+	backup := c.TakeSnapshot()
+	c.ConfirmRunningHostDown(c.Hosts[0])
+	c.DeleteKeepingDisks("deleted")
+	coretest.MustCall(c, (*core.Core).AttachDisk, &apiv1.AttachDiskRequest{Name: "user", DiskName: "deleted-0"})
+	user := c.StartVM("user", "host-1")
+	c.Sleep(time.Second)
+	c.SetReachable(c.Hosts[1], false)
+	c.RestoreEtcd(backup)
+	c.SetReachable(c.Hosts[0], true)
+	c.Sleep(10 * time.Second)
+	c.SetReachable(c.Hosts[1], true)
+	c.Sleep(10 * time.Second)
+	c.RequireRunningHosts(deleted)
+	c.DeleteKeepingDisks("deleted")
+	c.WaitForVMState("user", coretest.StateRunning)
+	c.RequireRunningHosts(user, "host-1")
+}
