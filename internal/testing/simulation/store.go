@@ -42,6 +42,8 @@ type storeDaemon struct {
 	reports map[uint32]*nodepb.SegmentReport
 	// hasChanged is set by a mutation, whose report is due once it is durable.
 	hasChanged, isHeartbeatScheduled bool
+	// awaitsConfirmation keeps the heartbeats of an idle node going, since the leader sends nodepb.ConfirmConfigurations only after one.
+	awaitsConfirmation bool
 }
 
 // configureStore runs at each start of a store node. The first starts precede w.Cluster.
@@ -112,6 +114,9 @@ func (d *storeDaemon) handleCommand(s *session, command *nodepb.StoreCommand) {
 	} else {
 		d.recordEvent("%s receives %v", d.name, command)
 	}
+	if confirmation := command.GetConfirmConfigurations(); confirmation != nil || command.GetAdmit() != nil {
+		d.awaitsConfirmation = command.GetAdmit().GetMayLackConfigurations() || len(confirmation.GetUnreportedStores()) > 0
+	}
 	configCount := d.result.Counts["configuration"]
 	for _, token := range command.GetInstall().GetSegments() {
 		if config := d.members.recordToken(token); d.isTraced() {
@@ -148,7 +153,7 @@ func (d *storeDaemon) sendHeartbeat() {
 	if node == nil || !d.session.isOpen() {
 		return
 	}
-	if d.hasChanged {
+	if d.hasChanged || d.awaitsConfirmation {
 		d.recordChange()
 		d.hasChanged = false
 	}
