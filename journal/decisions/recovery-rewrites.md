@@ -16,7 +16,7 @@ left, that was a million reads and writes: 94 s without I/O. A block with no int
 
 A zero range needs no read if it is above the collected watermark, no collected seal voids it, and no collected write of data
 overlaps it. No settled version can be higher then. A range at or below the watermark must not be rewritten: a later write
-may have settled on the other member. Beyond 4,096 ranges per segment, and from a node of the previous release, they are read as before.
+may have settled on the other member. More than 4,096 ranges of a segment take [further pages](../bugs/store/trim-of-full-store-blocks-recovery.md).
 
 ## Lost blocks
 

@@ -72,7 +72,7 @@ func (s *session) buildFenceRequest(message *wire.Message, seg *segment, slot in
 		message.ID, flags = s.settlement.id, wire.FlagCatchUp
 	}
 	if message.Kind == wire.KindCollect {
-		flags = wire.FlagZeroExtents
+		flags, message.Body = wire.FlagZeroExtents, &wire.Body{Cursor: state.recovery.partialReplies[slot].Limit}
 	} else {
 		message.BlockCount = s.getOutageMask(seg)
 	}

@@ -30,6 +30,8 @@ type recovery struct {
 	collected, fullSlots slotSet
 	replies              [maxMemberCount]collectReply
 	isCollected          bool
+	// partialReplies has each member's pages so far. Limit is the cursor of its next one.
+	partialReplies [maxMemberCount]wire.Body
 	// inherited is the chain that ends in the highest collected seal.
 	inherited wire.SegmentState
 	watermark vdisk.Version
@@ -52,6 +54,13 @@ func (s *session) handleCollectReply(seg *segment, slot int, reply *wire.Message
 		s.deferRequest(seg, slot, nil)
 		return
 	}
+	if body.Cursor != r.partialReplies[slot].Limit {
+		return // It answers a repetition of an earlier request.
+	}
+	if body = r.addPage(slot, body); body == nil {
+		s.attachment.queueControl(seg, slot, wire.KindCollect)
+		return
+	}
 	r.replies[slot] = collectReply{body, reply.BlockCount}
 	if r.collected.add(slot); !seg.isQuorum(r.collected) {
 		return
@@ -65,13 +74,34 @@ func (s *session) handleCollectReply(seg *segment, slot int, reply *wire.Message
 		r.addReply(r.replies[slot].body)
 	}
 	r.ranges = r.mergeRanges(quorum)
-	r.isCollected, r.replies = true, [maxMemberCount]collectReply{}
+	r.isCollected, r.replies, r.partialReplies = true, [maxMemberCount]collectReply{}, [maxMemberCount]wire.Body{}
 	state.seal, state.inherited = r.inherited.GetSeal(), &wire.Body{State: r.inherited}
 	r.zeroRanges, r.zeroWrites = subtractRanges(r.listValidZeroRanges(), r.ranges), nil
 	if testhook.IsMutated(testhook.DropRecoveryRewrite) {
 		r.ranges, r.zeroRanges = nil, nil
 	}
 	s.advanceRecovery(seg)
+}
+
+// addPage returns a member's whole reply after its last page, and otherwise nil. The pages need not be of one instant:
+// each follows the fence, so it has every acknowledged write of its versions that is above its watermark.
+func (r *recovery) addPage(slot int, page *wire.Body) *wire.Body {
+	partial := &r.partialReplies[slot]
+	if page.Cursor != (vdisk.Version{}) && page.State.GetSeal() != partial.State.GetSeal() {
+		// The earlier pages may have writes that a seal has voided, and the member may have pruned that seal.
+		*partial = wire.Body{}
+		return nil
+	}
+	if !page.State.Watermark.Less(partial.State.Watermark) {
+		partial.State = page.State
+	}
+	partial.Ranges, partial.Extents = append(partial.Ranges, page.Ranges...), append(partial.Extents, page.Extents...)
+	if partial.Limit = page.Limit; page.Limit != (vdisk.Version{}) {
+		return nil
+	}
+	whole := *partial
+	*partial = wire.Body{}
+	return &whole
 }
 
 // addReply takes everything but the ranges from the reply of a member of the chosen quorum.
@@ -93,8 +123,6 @@ func getExtentRange(extent wire.Extent) wire.Range {
 // and no earlier one does. No collected member has a higher settled version of
 // those blocks, and a higher unsettled one with data is in r.ranges.
 func (r *recovery) listValidZeroRanges() []wire.Range {
-	// MergeRanges must not have to add blocks.
-	const _ = uint(wire.MaxRangeCount - maxMemberCount*wire.MaxExtentCount)
 	var ranges []wire.Range
 	for _, zero := range r.zeroWrites {
 		isVoidedBy := func(seal wire.Seal) bool { return seal.Watermark.Less(zero.Version) && zero.Version.Epoch < seal.Epoch }
@@ -102,7 +130,7 @@ func (r *recovery) listValidZeroRanges() []wire.Range {
 			ranges = append(ranges, getExtentRange(zero))
 		}
 	}
-	return wire.MergeRanges(ranges)
+	return wire.UniteRanges(ranges)
 }
 
 // subtractRanges returns the blocks of ranges that are not in removed. Both are sorted and disjoint.

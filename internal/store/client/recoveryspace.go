@@ -40,7 +40,7 @@ func (r *recovery) mergeRanges(slots slotSet) (ranges []wire.Range) {
 	for slot := range slots.iterate {
 		ranges = append(ranges, r.replies[slot].body.Ranges...)
 	}
-	return wire.MergeRanges(ranges)
+	return wire.UniteRanges(ranges)
 }
 
 func countBlocks(ranges []wire.Range) (blockCount uint64) {

@@ -231,6 +231,31 @@ func (e *Engine) ListUnsettled(key SegmentKey) []Extent {
 	return e.index.listUnsettled(e.getSegment(key))
 }
 
+// ListUnsettledPage is ListUnsettled for the versions from cursor to before nextCursor, which is zero if the page has all
+// that remain. It exceeds maxBlockCount blocks with data or maxZeroCount zero ranges only if the version cursor does.
+func (e *Engine) ListUnsettledPage(key SegmentKey, cursor vdisk.Version, maxBlockCount, maxZeroCount int) (extents []Extent, nextCursor vdisk.Version) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	x, set := &e.index, &e.getSegment(key).unsettled
+	nodeCount, zeroCount := x.countBelow(set.order, set.zeros, cursor)
+	order, zeros := set.order[nodeCount:], set.zeros[zeroCount:]
+	var excessVersions []vdisk.Version
+	if len(order) > maxBlockCount {
+		excessVersions = append(excessVersions, x.nodes.get(order[maxBlockCount]).version)
+	}
+	if len(zeros) > maxZeroCount {
+		excessVersions = append(excessVersions, zeros[maxZeroCount].Version)
+	}
+	if len(excessVersions) == 0 {
+		return x.listExtents(order, zeros), zeroVersion
+	}
+	if nextCursor = slices.MinFunc(excessVersions, vdisk.Version.Compare); nextCursor == cursor {
+		nextCursor.Sequence++
+	}
+	nodeCount, zeroCount = x.countBelow(order, zeros, nextCursor)
+	return x.listExtents(order[:nodeCount], zeros[:zeroCount]), nextCursor
+}
+
 // GetUnsettledCount returns the number of unsettled data blocks and zero ranges.
 func (e *Engine) GetUnsettledCount(key SegmentKey) int {
 	e.mutex.Lock()

@@ -182,13 +182,25 @@ func (x *index) eraseUnsettled(s *segment, block uint64, isErased func(vdisk.Ver
 }
 
 func (x *index) listUnsettled(s *segment) []Extent {
+	return x.listExtents(s.unsettled.order, s.unsettled.zeros)
+}
+
+// countBelow takes parts of an unsettledSet, and counts their elements below version.
+func (x *index) countBelow(order []uint32, zeros []Extent, version vdisk.Version) (nodeCount, zeroCount int) {
+	nodeCount, _ = x.searchOrder(order, version, 0)
+	zeroCount, _ = slices.BinarySearchFunc(zeros, Extent{Version: version}, compareExtents)
+	return nodeCount, zeroCount
+}
+
+// listExtents takes parts of an unsettledSet.
+func (x *index) listExtents(order []uint32, zeros []Extent) []Extent {
 	var extents []Extent
-	for _, reference := range s.unsettled.order {
+	for _, reference := range order {
 		node := x.nodes.get(reference)
 		extents = appendExtent(extents, Extent{Version: node.version, FirstBlock: node.block, BlockCount: 1})
 	}
-	if len(s.unsettled.zeros) > 0 {
-		extents = append(extents, s.unsettled.zeros...)
+	if len(zeros) > 0 {
+		extents = append(extents, zeros...)
 		slices.SortFunc(extents, compareExtents)
 	}
 	return extents

@@ -239,7 +239,8 @@ func TestNoWriteLandsBehindAConcurrentFence(t *testing.T) {
 	}
 	collected := exchangeRequest(t, n.Accept(RoleHost, "host", func() {}), collect).Body.Ranges
 	writers.Wait()
-	require.Equal(t, collected, n.findSegment(getConfigKey(&testConfig)).describeUnsettled(false).Ranges)
+	key := getConfigKey(&testConfig)
+	require.Equal(t, collected, n.findSegment(key).describeUnsettled(n.engine.ListUnsettled(key), false).Ranges)
 }
 
 func TestGrantListKeepsOneGrantPerHostBootAndTheFenceHolder(t *testing.T) {

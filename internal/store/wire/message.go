@@ -44,7 +44,9 @@ const (
 	KindFence
 	// KindCollect is the first step of recovery. It raises the fence, and the
 	// reply has Body.State and, in Body.Ranges, the blocks with unsettled writes. Its BlockCount
-	// is one more than the blocks that a recovery may add to the node.
+	// is one more than the blocks that a recovery may add to the node. A request with a Body asks for one page,
+	// from the version Body.Cursor on. The reply repeats that, and Body.Limit is the next cursor, or zero after
+	// the last page. A node of release 0.4.0 has one page, which may cover further blocks.
 	KindCollect
 	// KindRead returns Blocks, and Data if the request has FlagData. A reply with
 	// Body.Reason has corrupt blocks whose data may still be found.
