@@ -55,7 +55,7 @@ func (c *Core) ensureDiskFenced(d *disk) bool {
 	}
 	if c.clock.IsDeadlineReached(f.retryTime) {
 		f.retryTime = c.clock.Now().Add(fenceRetryDelay)
-		if reason := d.DescribeWait(); reason != "" {
+		if reason := d.DescribeFenceWait(); reason != "" {
 			f.err = errors.New(reason)
 		} else if f.err = d.ensureNoImageTransfer(); f.err == nil {
 			f.task, f.err = c.Snapshots.StartFence(d.Disk, func() { c.vmQueue.Push(v) })

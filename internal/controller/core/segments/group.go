@@ -132,10 +132,13 @@ func (r *replica) isHealthy() bool {
 		r.store.isHealthy() && r.describeUnreachability() == ""
 }
 
-// canWrite reports whether the member acknowledges writes. A founding member that has
+// canWrite reports whether the member acknowledges writes.
+func (r *replica) canWrite() bool { return r.canFence() && r.store.canWrite() }
+
+// canFence reports whether the member acknowledges fences. A founding member that has
 // not reported the segment yet installs it on a host's first request.
-func (r *replica) canWrite() bool {
-	return r.isCurrent() && r.store.canWrite() && !r.isUnverified && !r.isDeleted() &&
+func (r *replica) canFence() bool {
+	return r.isCurrent() && r.store.canFence() && !r.isUnverified && !r.isDeleted() &&
 		(r.hasVote || r.isCopied || r.index == learnerIndex || r.reportedVersion == 0 && r.getMember().JoinedVersion == 1)
 }
 

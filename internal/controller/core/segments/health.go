@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/vdisk"
 )
 
 const (
@@ -68,9 +69,18 @@ func (s *Store) loadHealth() {
 
 func (s *Store) isPresent() bool { return s.IsConnected() && !s.isMountMissing }
 
+// canFence reports whether the store acknowledges fences, reads and discards, as a full one does.
+func (s *Store) canFence() bool { return s.isPresent() && s.heartbeat.GetDiskError() == "" }
+
 // canWrite reports whether the store acknowledges writes, however slowly.
-func (s *Store) canWrite() bool {
-	return s.isPresent() && !s.heartbeat.GetIsFull() && s.heartbeat.GetDiskError() == ""
+func (s *Store) canWrite() bool { return s.canFence() && !s.heartbeat.GetIsFull() }
+
+// DescribeFenceWait is DescribeWait, but returns "" if only new blocks wait, for space.
+func (d *Disk) DescribeFenceWait() string {
+	if d.isDeleted || slices.ContainsFunc(d.groups, func(g *group) bool { return g.isWaiting && g.countSlots((*replica).canFence) < vdisk.Quorum }) {
+		return d.DescribeWait()
+	}
+	return ""
 }
 
 func (s *Store) isResponsive() bool {
