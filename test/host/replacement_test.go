@@ -19,7 +19,6 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/replacement"
-	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
 	"drainless/internal/testing/fault"
@@ -270,12 +269,13 @@ func TestKillAtEachStepDuringAMigration(t *testing.T) {
 		t.Run(string(step), func(t *testing.T) {
 			t.Parallel()
 			c := startReplacementFixture(t)
-			for offset, isSuccessor := range []bool{true, false} {
-				if c.GetVM(clustertest.VMName).Host != "host-0" {
-					c.MigrateAndWait("host-0")
+			for _, hostName := range []string{"host-0", "host-1"} {
+				for offset, isSuccessor := range []bool{true, false} {
+					if c.GetVM(clustertest.VMName).Host != "host-0" {
+						c.MigrateAndWait("host-0")
+					}
+					c.killDuringMigration(c.GetNode(hostName), phases[(index+offset)%len(phases)], step, isSuccessor)
 				}
-				host := c.GetNode(cluster.FormatNodeName(pki.RoleHost, (index+offset)%2))
-				c.killDuringMigration(host, phases[(index+offset)%len(phases)], step, isSuccessor)
 			}
 			c.finishAndCheck()
 		})
@@ -322,7 +322,9 @@ func TestReplacementWaitsForAnOpenAttempt(t *testing.T) {
 	require.NoError(t, c.GetNode("host-0").Replace(c.Context))
 	duration := time.Since(startTime)
 	if migration := c.waitForEnd(id); migration.State != apiv1.MigrationState_MIGRATION_STATE_COMPLETED {
+		// The agent waits for 5 s, and then aborts the attempt.
 		require.Greater(t, duration, 5*time.Second, migration.Reason)
+		require.Contains(t, migration.Reason, "the agent is being replaced")
 	}
 	require.Empty(t, c.FinishAndCheck().LostGuests)
 }

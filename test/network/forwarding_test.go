@@ -67,6 +67,31 @@ func TestFramesOfConcurrentSendersAreMirroredInTheOrderOfTheTap(t *testing.T) {
 	source.guest.requireReceived(destination.guest.receivePayloads(senderCount * framesPerSender)...)
 }
 
+// A frame that Linux drops before the tap's qdisc is in neither the tap nor the mirror, so this holds for any burst.
+func TestMirrorOfOneLargeBurstEqualsTheTap(t *testing.T) {
+	const senderCount, framesPerSender, lastPayload = 8, 400, "last"
+	source, destination := startHosts(t, "source")
+	source.migrate(t, destination, func() {})
+	require.NoError(t, destination.instance.Resume(t.Context()))
+	var senders sync.WaitGroup
+	for senderIndex := range senderCount {
+		senders.Go(func() {
+			for index := range framesPerSender {
+				source.uplink.send(clientAddress, guestAddress, fmt.Sprint(senderIndex, index))
+			}
+		})
+	}
+	senders.Wait()
+	source.uplink.send(clientAddress, guestAddress, lastPayload)
+	var payloads []string
+	for len(payloads) == 0 || payloads[len(payloads)-1] != lastPayload {
+		payloads = append(payloads, source.guest.receivePayloads(1)...)
+	}
+	t.Logf("the tap has %d of %d frames", len(payloads)-1, senderCount*framesPerSender)
+	require.Greater(t, len(payloads), 1000, "Linux admits at least net.core.qdisc_max_burst frames")
+	destination.guest.requireReceived(payloads...)
+}
+
 func TestRollbackKeepsTheQueueAndRepeatsWhatTheVMMMayHaveDiscarded(t *testing.T) {
 	source, destination := startHosts(t, "source")
 	stopWithQueuedFrames(t, source, destination)

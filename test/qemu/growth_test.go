@@ -22,8 +22,6 @@ func TestLinuxSeesItsDiskGrow(t *testing.T) {
 		c.skipOlderVersionIfShort()
 		v := c.createLinuxVM(1, "")
 		v.waitForBootCount(1)
-		// On a fast store, every request completes before the only vCPU can count it.
-		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond})
 		v.startFio(4)
 		v.runCommand("disk", "resize", "linux-1", "--size=1GiB")
 		v.waitForDiskMiB("vdb", 1024)
@@ -41,6 +39,7 @@ func TestLinuxSeesItsDiskGrow(t *testing.T) {
 		require.NoError(t, <-result)
 		v.waitForDiskMiB("vdb", 2048)
 
+		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond}) // The later steps have pending requests.
 		require.NoError(t, v.GetNode(v.getVM().Host).Replace(v.getContext()))
 		v.runCommand("disk", "resize", "linux-1", "--size=4TiB")
 		v.waitForDiskMiB("vdb", 4<<20)

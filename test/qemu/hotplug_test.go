@@ -36,8 +36,6 @@ func TestLinuxGetsAndLosesADiskWhileItRuns(t *testing.T) {
 		const compareData = "echo 3 >/proc/sys/vm/drop_caches; head -c 1048576 /dev/vdc | cmp - /tmp/data"
 		v := c.createLinuxVM(1, "")
 		v.waitForBootCount(1)
-		// On a fast store, every request completes before the only vCPU can count it.
-		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond})
 		v.startFio(4)
 		v.runCommand("disk", "create", "data", "--size=16MiB")
 		v.runCommand("vm", "attach", v.name, "data")
@@ -55,6 +53,7 @@ func TestLinuxGetsAndLosesADiskWhileItRuns(t *testing.T) {
 		v.runCommand("vm", "detach", v.name, "data")
 		v.waitForDiskCount(2)
 		v.requireRefusal("run `vm migrate linux` once", "vm", "attach", v.name, "data")
+		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond}) // The later steps have pending requests.
 		v.migrate()
 		v.runCommand("vm", "attach", v.name, "data")
 		v.waitForDiskCount(3)

@@ -188,10 +188,16 @@ func (v *testVM) requireCompleted(id uint64) *apiv1.AttemptMetrics {
 	return migration.Result.Metrics
 }
 
-// startFio returns once requests are pending. Each job covers jobMiB per pass.
+// startFio returns once the job has completed a write. Each job covers jobMiB per pass.
 func (v *testVM) startFio(jobMiB int) {
+	const countWrites = "awk '{ print $5 }' /sys/block/vdb/stat"
+	previousCount := v.readNumber(countWrites)
 	v.run("workload start-fio %d %d", v.vcpuCount, jobMiB)
-	v.waitForPendingRequests(1)
+	// On a fast store, a sample of the pending requests can always be zero.
+	waitUntil(v.t, "fio has completed a write", func() bool {
+		v.readConsole()
+		return v.readNumber(countWrites) > previousCount
+	})
 }
 
 func (v *testVM) waitForPendingRequests(minCount int) {

@@ -70,6 +70,7 @@ func TestGrowthNeedsOnlyAQuorumAndSurvivesARestore(t *testing.T) {
 }
 
 func TestSettingsRaceWithMigrationsAndCrashes(t *testing.T) {
+	const failoverRound = 3
 	c := startCluster(t, clusterOptions{hostCount: 2})
 	c.createVM("db", "--disk-size=8MiB")
 	for round, disturb := range []func(){
@@ -85,11 +86,15 @@ func TestSettingsRaceWithMigrationsAndCrashes(t *testing.T) {
 			result <- err
 		}()
 		disturb()
-		if err := <-result; err != nil {
-			require.Regexp(t, "is disconnected|has no quorum", err.Error())
+		// A request without settings only waits for the recorded ones. Only a new leader may refuse the original unrecorded.
+		repeated := &apiv1.UpdateDiskRequest{Name: "db-0"}
+		if err := <-result; err != nil && round == failoverRound && strings.Contains(err.Error(), "has no quorum") {
+			repeated = request
+		} else if err != nil {
+			require.ErrorContains(t, err, "is disconnected")
 		}
 		c.WaitUntil("the guest has the settings", func() bool {
-			_, err := c.Operator.UpdateDisk(c.Context, request)
+			_, err := c.Operator.UpdateDisk(c.Context, repeated)
 			return err == nil
 		})
 		spec := c.GetVM("db").Spec.Disks[0]

@@ -57,21 +57,27 @@ func TestSegmentIsDegradedUntilReturnedNodeHasCaughtUp(t *testing.T) {
 	}
 }
 
+// The node is replaced only by the second leader, so no delay of a sample can miss the degraded state.
 func TestMostlyStoppedNodeIsReportedAndReplaced(t *testing.T) {
-	c := startCluster(t, clusterOptions{storeCount: 4, controllerFlags: []string{"--store-dead-after=3s"}})
+	c := startCluster(t, clusterOptions{storeCount: 4})
 	expected := c.importDisk("data", 2)
 	c.waitForRedundancy()
 	members, _ := c.splitStores("data")
-	wasDegraded := false
-	c.WaitUntil("the node has no replica", func() bool {
-		require.NoError(t, members[0].Signal(syscall.SIGSTOP))
-		time.Sleep(900 * time.Millisecond)
-		require.NoError(t, members[0].Signal(syscall.SIGCONT))
-		time.Sleep(90 * time.Millisecond)
-		wasDegraded = wasDegraded || c.GetDisk("data").DegradedSegmentCount > 0
-		return c.GetStore(members[0]).SegmentCount == 0
-	})
-	require.True(t, wasDegraded)
+	stopBrieflyUntil := func(condition string, check func() bool) {
+		c.WaitUntil(condition, func() bool {
+			require.NoError(t, members[0].Signal(syscall.SIGSTOP))
+			time.Sleep(900 * time.Millisecond)
+			require.NoError(t, members[0].Signal(syscall.SIGCONT))
+			time.Sleep(90 * time.Millisecond)
+			return check()
+		})
+	}
+	stopBrieflyUntil("the disk is degraded", func() bool { return c.GetDisk("data").DegradedSegmentCount > 0 })
+	program := c.program
+	program.Environment = []string{"DRAINLESS_CONTROLLER_STORE_DEAD_AFTER=3s"}
+	require.NoError(t, c.GetNode("controller-0").Restart(t.Context(), program))
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	stopBrieflyUntil("the node has no replica", func() bool { return c.GetStore(members[0]).SegmentCount == 0 })
 	c.RequireContents("data", expected)
 }
 

@@ -27,6 +27,7 @@ class DiskSession(NemesisSession):
         self.kept_snapshots: dict[str, list[str]] = {}
         # Each entry is a VM name and a time at which a host with a copy of it lost power.
         self.power_losses: list[tuple[str, int]] = []
+        self.rebooted_vms: set[str] = set()
 
     def run_steps(self) -> None:
         self.start_cluster()
@@ -54,8 +55,14 @@ class DiskSession(NemesisSession):
         for disk in self.initial_disks:
             self.run_command(f"disk update {disk} --max-iops 0")
 
+    def may_lack_user_state(self, vm_name: str) -> bool:
+        """The end of a guest leaves no positions if its agent or its controller fails just then."""
+        return not vm_name or vm_name in self.rebooted_vms or any(name == vm_name for name, _ in self.power_losses)
+
     def reboot_vm(self, random: Random) -> None:
-        result = self.cluster.try_command(f"vm reboot {random.choice(self.vm_names)} --timeout 30s")
+        name = random.choice(self.vm_names)
+        self.rebooted_vms.add(name)
+        result = self.cluster.try_command(f"vm reboot {name} --timeout 30s")
         self.event_counts["reboot" if result.returncode == 0 else "failed reboot"] += 1
 
     def cut_host_power(self, random: Random) -> None:

@@ -21,7 +21,7 @@ from session import CONTROLLERS, HOSTS, Session
 MIN_DURATION_S, MAX_DURATION_S = 75, 300
 ADDED_STORE_COUNT = 2
 LOSS_RULES = "table inet audit {{ chain input {{ type filter hook input priority 0; numgen random mod 100 < {} drop; }}; }}"
-ABANDON_PROBLEM = re.compile(r"has restarted and waits for (store-\d+),.*; \1 has lost its replica")
+ABANDON_PROBLEM = re.compile(r"(?P<restarted>store-\d+) has restarted and waits for (?P<lost>store-\d+),")
 
 # A worker repeats its action, with exponential intervals of this mean in seconds.
 Worker = tuple[Callable[[Random], object], float]
@@ -37,6 +37,8 @@ class NemesisSession(Session):
         self.event_counts: Counter[str] = Counter()
         self.added_stores = [f"store-{self.store_count + index}" for index in range(ADDED_STORE_COUNT)]
         self.rebuilt_wipe_count = 0
+        self.wiped_stores: set[str] = set()
+        self.killed_nodes: set[str] = set()
         self.initial_disks: list[str] = []
         self.disk_sizes: dict[str, int] = {}
 
@@ -120,6 +122,7 @@ class NemesisSession(Session):
     def interrupt_node(self, random: Random, nodes: list[str]) -> None:
         with self.lock_node(random, nodes) as node:
             if random.random() < 0.6:
+                self.killed_nodes.add(node)
                 self.cluster.signal_node(node, SIGKILL)
                 time.sleep(0.5)
             else:
@@ -134,16 +137,24 @@ class NemesisSession(Session):
             return
         with self.lock_node(random, self.stores) as store:
             incarnation = self.cluster.get_store(store)["incarnation"]
+            self.wiped_stores.add(store)
             self.cluster.wipe_store(store)
             wait_until(f"{store} has a new incarnation", lambda: self.cluster.get_store(store)["incarnation"] != incarnation)
         self.event_counts["wipe"] += 1
+
+    def may_lack_user_state(self, vm_name: str) -> bool:
+        """Whether the last user of a disk of vm_name, which is empty for a copy, may have left no positions. Any other wait must end by itself."""
+        return not vm_name
 
     def inspect_disks(self) -> bool:
         """Follows the runbook for a restarted voter that waits for a wiped one. Returns whether no segment is degraded."""
         wipe_count, disks = self.event_counts["wipe"], self.retry_command("disk list")
         for disk in disks:
-            if match := ABANDON_PROBLEM.search(disk["problem"]):
-                self.retry_command(f"store abandon {match[1]}")
+            match = ABANDON_PROBLEM.search(disk["problem"])
+            if match and f"{match['lost']} has lost its replica" in disk["problem"] and self.may_lack_user_state(disk["vm_name"]):
+                has_both_faults = match["lost"] in self.wiped_stores and match["restarted"] in self.killed_nodes | self.wiped_stores
+                self.findings.require(has_both_faults, "wrong_answer", f"{disk['name']} names faults that did not occur: {disk['problem']}")
+                self.retry_command(f"store abandon {match['lost']}")
                 self.event_counts["store abandon"] += 1
         is_healthy = not any(disk["degraded_segment_count"] for disk in disks)
         if is_healthy:

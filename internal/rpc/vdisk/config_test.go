@@ -53,3 +53,13 @@ func TestLearnerSharesANodeOnlyWithTheVoterOfItsSlot(t *testing.T) {
 	config.Learner.Incarnation = 0
 	require.Error(t, config.ValidateMembers())
 }
+
+func TestMergeSegmentsKeepsTheNewestTokenOfEachIndex(t *testing.T) {
+	acceptAll := func(_, _ []byte) bool { return true }
+	sign := func(disk ID, index, version uint32) []byte {
+		return SignToken(func([]byte) []byte { return make([]byte, ed25519.SignatureSize) }, SegmentConfig{Disk: disk, Index: index, Version: version})
+	}
+	saved := [][]byte{sign(1, 0, 2), sign(1, 1, 2), sign(1, 2, 2)}
+	require.NoError(t, MergeSegments(acceptAll, saved, [][]byte{sign(1, 2, 3), sign(1, 0, 1), sign(2, 1, 9), sign(1, 3, 1)}))
+	require.Equal(t, [][]byte{sign(1, 0, 2), sign(1, 1, 2), sign(1, 2, 3)}, saved)
+}

@@ -125,6 +125,8 @@ func checkRandomDamage(t *testing.T, seed uint64) (lossCount int) {
 				e.Read(key, block, blocks, data)
 				require.True(t, blocks[0].State != BlockData || slices.Equal(data, newBlockData(key, block, blocks[0].Version)), "seed %d", seed)
 				if hasUnreadableChunk && blocks[0].State == BlockUnavailable {
+					isListed := slices.ContainsFunc(e.ListUnreadableChunks(), func(c UnreadableChunk) bool { return c.Key == key && uint64(c.Chunk) == block/ChunkBlocks })
+					require.True(t, isListed, "seed %d: block %d of %s is unavailable, and its chunk is not listed", seed, block, key)
 					continue
 				}
 				require.True(t, hasLoss || blocks[0].Version == findHighest(block, s.settled, s.unsettled).version, "seed %d", seed)

@@ -100,9 +100,15 @@ func (w *world) abandonLostStore() {
 		return
 	}
 	f.abandonTime = w.Now() + time.Second
-	if slices.ContainsFunc(w.Nodes, hasUnverifiedReplica) {
+	if w.mayLackUserState() && slices.ContainsFunc(w.Nodes, hasUnverifiedReplica) {
 		w.abandonStore(f.lostNode.Name)
 	}
+}
+
+// mayLackUserState reports whether the documented condition for "store abandon" can hold. It cannot while the
+// first boot runs and its host holds the disk: that host verifies each restarted replica, so the wait must end by itself.
+func (w *world) mayLackUserState() bool {
+	return len(w.oracle.boots) > 1 || !slices.ContainsFunc(w.oracle.runningGuests, func(g *guest) bool { return g.getBoot().epoch == w.oracle.heldEpoch })
 }
 
 func (w *world) abandonStore(name string) {

@@ -104,7 +104,7 @@ func countCopysets(c *coretest.Cluster) map[string]int {
 }
 
 func TestCopysetsStayBoundedThroughARebuild(t *testing.T) {
-	const storeCount, diskCount = 20, 70
+	const storeCount, diskCount = 30, 120
 	c := coretest.NewCluster(t, 1, 1, storeCount)
 	for index := range diskCount {
 		c.CreateDisk(fmt.Sprint("disk-", index), 4<<40)
@@ -127,13 +127,13 @@ func TestCopysetsStayBoundedThroughARebuild(t *testing.T) {
 }
 
 func TestRackIsRebuiltAcrossAFailover(t *testing.T) {
-	const storeCount, rackCount = 24, 6
+	const storeCount, rackCount = 36, 6
 	c := coretest.NewCluster(t, 1, 1, 0)
 	for index := range storeCount {
 		c.Stores = append(c.Stores, c.World.AddStore(fmt.Sprint("store-", index), fmt.Sprint("rack-", index%rackCount)))
 	}
 	c.Sleep(time.Second)
-	for index := range 40 {
+	for index := range 100 {
 		c.CreateDisk(fmt.Sprint("disk-", index), 4<<40)
 	}
 	c.WaitForRedundancy()
