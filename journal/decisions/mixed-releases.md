@@ -31,3 +31,21 @@ that is given a fault flag executes the test build, after it has read its settin
 The first version called exec from whichever thread ran the main goroutine. The test that kills a local cluster's supervisor then
 failed: Linux clears the parent-death signal in a new thread, and exec keeps the calling thread's. The main goroutine now stays on the
 main thread until no exec can follow.
+
+## Refusing 0.3.0
+
+Release 0.5.0 keeps no code for a running node of 0.3.0. The features of 0.4.0 are *required*: a leader enables them at the start of its term, whatever the records say of the nodes.
+Waiting for the refused nodes would have kept every branch for format 3 alive. Their records are still written, since a leader of 0.4.0 waits for them.
+
+| Pair | Refusal |
+|---|---|
+| An old host or store node, and a new leader | The leader names the upgrade, also in `cluster status`. |
+| An old controller, after a new one has led | It exits, since the records have format 4. |
+| A new controller, and an old leader | Its gateway does not link, and logs the upgrade. |
+| A new host or store node, and an old controller | It ends its stream at a position without a term id, and logs the upgrade. Unused records have no position, and nothing to harm. |
+| Two hosts, or a host and a store node | They have no common protocol version. |
+
+What 0.3.0 has stored still loads: permits of format 3, stop marks, assignments without settings, runtime directories, and guests without a disk of UEFI variables.
+Four capability flags stay, because 0.4.0 reads them: `takes_position_reports`, `takes_steady_segments`, `can_report_qemu_support` and `can_witness`.
+
+The first version also took `fence-tasks` for a feature of 0.4.0, which a test of the required features caught.

@@ -14,6 +14,45 @@
 
 The stalls of single benchmark runs that [qemu-downtime.md](qemu-downtime.md), [fleet-scale.md](fleet-scale.md) and [priority-inversion.md](../decisions/priority-inversion.md) record have no trace, and are still unexplained.
 
+## Second reading before 0.5.0
+
+A reader (a model) that wrote none of these changes compared each with its predecessor.
+
+| Change | Verdict |
+|---|---|
+| Four bursts of 800 frames instead of one of 3,200 (3913104f) | The burst is back in `TestMirrorOfOneLargeBurstEqualsTheTap`, which compares the mirror with whatever the tap has got. Linux 6.18 has no `qdisc_max_burst`, and delivered every frame, so that cause is still not shown. A frame that Linux drops before the tap is lost without a migration too. |
+| `test/network` at a load of 150 to 340 | The probes of slow peers were changed in 7ac1cfab. It passed at a load of about 200 before that, without the race detector. |
+| 50 ms of storage latency in the tests of growth and hot-plug (49cfade5) | Restored. `startFio` now waits for a completed write, so each test has a part on a fast store and one with pending requests. |
+| `store abandon` in the audit (535c20a9) | Tightened. The nemesis gives it only for a disk whose user may have left no positions, and requires that it has wiped the one node and killed the other. Its pattern also missed the messages that name the wiped node first. |
+| `store abandon` in the simulation (8fa81a73, e9de2364) | It excuses no wrong read, so it can hide only a wait. The remedy that is followed needs restored records. The operator now withholds the command while the first boot's host holds the disk. See below. |
+| The benchmark starts `unknown` VMs (de3607d9) | Right: the runbook says so, and the checker still judges each boot. |
+| The damage test accepts unreadable chunks (03cb04af) | Tightened: an unavailable block must be in a chunk that the engine lists. Its accounting is still skipped for such a log, since that needs the unreadable pages. |
+| The random fault test skips a lost VM whose source is disconnected (6c273168) | As strict: every VM must still run in the end, and without a power loss no start is allowed. |
+| The rollback oracle compares witnesses by incarnation (e9de2364) | Right: a wiped witness of the same name knows nothing, and the guarantees list that case. |
+| Half of the kills during a replacement (415bcda8) | Restored, with 28 cases instead of the former 24. An aborted attempt must name the replacement, after its 5 s. |
+| "has no quorum" in the race of a resize (415bcda8) | Tightened: only from a restarted controller. After any other error the settings must apply without being sent again, as before. |
+| The libvirt tests (aa91efcd, 8aa998e3, 00944099) | Full queues and the kill that races with Commit have been back since this round's libvirt fixes. Read only. The short wave keeps `--max-pause 8s`, because it asserts no speed. |
+| The throttling test halves its link, and is not in CI (96b16f81, e8ffd455) | Accepted: it fails if no rate throttles. CI has the policy on a virtual clock in `vmm/precopy`, the helper in `process/trace`, and real throttles in `test/ownership`. |
+| The test of 16 disks accepts a missed deadline (f7d47d08) | Accepted: a missed deadline also shows that the estimate has not refused the guest. **No test bounds the pause's CPU time,** since that would assert speed. Only the benchmark's scenarios catch such a regression. |
+| Smaller clusters in the copyset tests (cda28a4d) | Restored. They take 7 s together. |
+| Other seeds for inexact plans (7ef446cc) | Both sets of seeds run since a later commit. |
+| A wave's plan is repeated until it passes (ed0472b2) | Accepted: a lagging replica rightly blocks it, and a lasting blocker still fails the test. |
+| No read-back of the large disk (e9b84e2d) | Not restored: it would take hours, and the test is opt-in. Its history check still covers every read of the load. |
+| Tests that kept their names from e5a5bb6 to 49cfade5 | Of 1,535, 557 changed. The 36 with fewer assertions or another number were read, by the changed lines only. Each follows a changed design or is listed on this page. |
+| CI's short forms | Unchanged, since CI has no time to spare. The full `make test-qemu` and `make test-libvirt` have the other cases. The untested refusals for features of 0.4.0 are [deleted](../decisions/mixed-releases.md). |
+| `checkQuiescence` first runs the VMs' scheduled polls (d9e1bdb5, b039b1fe) | As strict: a VM without a scheduled poll must still be unchanged. It fails with the wake-ups of `attempt.go` removed. |
+| simhost merges segments with the agent's function (ae2e85d6) | Right: the merge by position was no agent's behavior. A fault in the shared function would now be in both, so it has a unit test. |
+| `TestHaltedGuestFromABootDiskMigrates` has a valid network-config (42a682c3) | As strict: it asserts the same refusal and cleanup. |
+| `TestIntervalWithoutAttemptsSavesABoundedNumberOfTurns` (05ba8620) | Exact on a virtual clock. It fails with unbounded turns, and with none saved. |
+| The expected failure `busy-links-recover-late` moved to another seed (de0fd9e0) | Right: the former seed must now pass, and the new one fails the test if it stops failing. |
+| The load's test commits 100 records at a time (21f08894) | As strict: only its setup changed. |
+| The pacer's share test skips 1.1 s | Stricter afterwards, with a tolerance of 0.005. The skipped time followed the product's constants, and is now a literal, so that a longer starvation fails. It fails with a `saturationTime` of 2 s. |
+| The audit no longer thaws a wrongly confirmed agent | A frozen agent is now refused, which the audit requires. It still returns an agent to a running old guest. A live agent that writes after a wrong confirmation is in `TestWronglyConfirmedHostIsFencedAndStopsItsVM`, and in the simulation's `wrong-confirm-down`. |
+
+**When the simulation needs `store abandon`.** With the command only after a host's power loss, a wrong confirmation or a restore, 8 of 1,000 seeds stalled. In most, a guest had ended while its agent
+or the controller was down, which the guarantees did not name. With the command only while no guest ran that had ever held the disk, 5 of 1,500 stalled, as after a handoff whose destination did not hold it yet.
+With the command only while the current epoch was not held, 8 of 5,000 did, all after a cold start. The one that was read had not finished its recovery. The others were not traced, so only the first boot is asserted.
+
 ## Test names that are gone since e5a5bb6
 
 At 7c01e372, 86 of the release's test names no longer exist. A reader (a model) that moved none of them traced each to the commit that removed it, and compared it with its successor.
