@@ -404,7 +404,7 @@ func (PlugState) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
-// VmSpec is the immutable definition of a VM.
+// VmSpec is the definition of a VM. Only UpdateVm, UpdateDisk, AttachDisk, DetachDisk and a cold start change it.
 type VmSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random and never reused.
@@ -1589,7 +1589,6 @@ type GuestStatus struct {
 	// The length of the prefix of console_input that the guest gets exactly once. A paused guest takes none.
 	AcceptedInputBytes uint32 `protobuf:"varint,9,opt,name=accepted_input_bytes,json=acceptedInputBytes,proto3" json:"accepted_input_bytes,omitempty"`
 	// Of GUEST_ACTION_READ_CONSOLE. It changes with each cold start, after which console_offset must restart at zero.
-	// It is zero from a controller of release 1396873 or earlier.
 	ConsoleLogId  uint64 `protobuf:"fixed64,10,opt,name=console_log_id,json=consoleLogId,proto3" json:"console_log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -17,7 +17,7 @@ const maxQueuedMessages = 4096
 type controlSession struct {
 	queue  chan *nodepb.HostMessage
 	cancel context.CancelCauseFunc
-	// acceptsNetworkReports is false for a controller of the previous release.
+	// acceptsNetworkReports is set by the stream's first network peers, before which the leader expects no report.
 	acceptsNetworkReports atomic.Bool
 }
 

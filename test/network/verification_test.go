@@ -14,7 +14,6 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/network"
 	"drainless/internal/handoff"
-	"drainless/internal/rpc/frame"
 )
 
 // networkFaults each break one host's connection to the segment.
@@ -167,7 +166,7 @@ func TestNetworkWhoseUplinksAreAllRemovedBecomesIsolated(t *testing.T) {
 func TestDestinationWithoutProbesIsUnverified(t *testing.T) {
 	hosts := createSegment(t, 2)
 	hosts[0].startAgent(t, network.ListProtocolNames())
-	hosts[1].startAgent(t, frame.Protocol{Name: network.Protocol.Name, MinVersion: 1, MaxVersion: 1}.ListNames())
+	hosts[1].startAgent(t, network.Protocol.ListNames())
 	setPeers(hosts)
 	hosts[0].bootGuest()
 	require.Equal(t, unverified, hosts[0].moveGuest(hosts[1]))

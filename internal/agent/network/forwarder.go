@@ -100,7 +100,7 @@ func (f *Forwarder) run() {
 	if err == nil {
 		err = errors.Join(f.peer.sendMessage(messageEnd, struct{}{}), f.peer.receiveMessage(messageEnd, &f.counts))
 	}
-	if err == nil && f.peer.version >= misroutingVersion {
+	if err == nil {
 		err = f.peer.receiveMessage(messageMisrouting, &f.isMisrouted)
 	}
 	if err != nil {

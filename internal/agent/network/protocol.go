@@ -11,10 +11,7 @@ import (
 
 // Protocol is that of the connection on which one attempt's frames travel. It shares
 // the hosts' listener, but no queue with the memory or the messages of the pause.
-var Protocol = frame.Protocol{Name: "drainless-frames", MinVersion: 1, MaxVersion: misroutingVersion}
-
-// misroutingVersion is the first version of Protocol with messageMisrouting.
-const misroutingVersion = 2
+var Protocol = frame.Protocol{Name: "drainless-frames", MinVersion: 2, MaxVersion: 2}
 
 // peerTimeout bounds the opening exchange and the closing one.
 const peerTimeout = 5 * time.Second
@@ -37,23 +34,22 @@ type Counts struct{ ForwardedCount, DroppedCount uint64 }
 
 type connection struct {
 	transport.Conn
-	reader  *frame.Reader
-	writer  *frame.Writer
-	version uint32
+	reader *frame.Reader
+	writer *frame.Writer
 }
 
 // exchangePreambles leaves conn with a deadline of timeout from now.
 func exchangePreambles(conn transport.Conn, protocol frame.Protocol, timeout time.Duration) (*connection, error) {
 	c := &connection{Conn: conn, reader: frame.NewReader(conn, 2*maxFrameBytes), writer: frame.NewWriter(conn)}
-	c.version = protocol.SelectVersion(conn.NegotiatedProtocol())
+	version := protocol.SelectVersion(conn.NegotiatedProtocol())
 	if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return nil, err
 	}
-	_ = c.writer.WritePreamble(protocol.Name, c.version) // Flush returns any error.
+	_ = c.writer.WritePreamble(protocol.Name, version) // Flush returns any error.
 	if err := c.writer.Flush(); err != nil {
 		return nil, err
 	}
-	return c, c.reader.ReadPreamble(protocol.Name, c.version)
+	return c, c.reader.ReadPreamble(protocol.Name, version)
 }
 
 func (c *connection) sendMessage(kind byte, body any) error {

@@ -186,7 +186,7 @@ func (r *receiver) receiveFrames(peer *connection) error {
 			return err
 		case kind == messageEnd:
 			counts.DroppedCount += countRefusedFrames()
-			if err := peer.sendMessage(messageEnd, counts); err != nil || peer.version < misroutingVersion {
+			if err := peer.sendMessage(messageEnd, counts); err != nil {
 				return err
 			}
 			return peer.sendMessage(messageMisrouting, r.hasMisroutedNIC())
