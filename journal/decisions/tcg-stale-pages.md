@@ -29,7 +29,7 @@ The suspected mechanism is that TCG tests a page's dirty bit and only then makes
 the two misses a sync. That is recalled from QEMU's design, and was neither checked in its source nor traced. No workaround is known. KVM tracks pages differently.
 
 The event on 11.1 has not recurred and is **not explained**. The guest now prints the version that it found and the one that it expected. A
-higher one means stale guest memory, and a lower one a lost write.
+higher one means stale guest memory, and a lower one a lost write. [Later runs](../measurements/lost-writes-in-a-guest.md) confirm that check.
 
 To repeat the comparison, run five of these at once on 8 cores:
 

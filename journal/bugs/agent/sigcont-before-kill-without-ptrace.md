@@ -9,3 +9,5 @@
 **Cost.** Without ptrace, a destination that freezes after the release keeps the guest paused until it is continued or killed.
 
 **Test.** `TestFirstStepIsNotForbiddenWithoutPtrace`.
+
+The tester's script waits for a change of the destination's record after QEMU's load. Since the pause has one round trip less, that change precedes its first look, and it freezes QEMU too late. A copy that freezes QEMU 200 ms after the load passes, with and without ptrace.

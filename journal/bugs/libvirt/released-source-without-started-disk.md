@@ -12,6 +12,6 @@
 
 **A stop just before the pause.** A driver's reset and a pause send the same messages, so a guest that reset its last disk within 200 ms of the pause was not frozen. But QEMU closes the in-flight region at a reset. The back end now locks QEMU's open file description of it, and a released lock shows the reset. A reload passes that probe on. Without one, as after a reload from 0.4.0, the source is frozen.
 
-**Left.** A guest that clears the device's bus master bit in those 200 ms, without a reset, is only polled. QEMU then stops the disk and keeps the region, so nothing that a back end sees differs from a pause.
+**Left.** A guest that clears the device's bus master bit in those 200 ms, without a reset, is only polled. QEMU then stops the disk and keeps the region, so nothing that a back end sees differs from a pause. `TestAReleasedSourceWhoseGuestHasDisabledItsLastDisk` shows it, as `released-source-without-bus-master`. The device's status is only in the monitor, whose use taints the domain.
 
 **Test.** `TestMigrationsOfAGuestWithoutAStartedDisk`, with rollbacks and a crash of the agent. `TestAReleasedSourceDoesNotRunAfterAResetOfItsLastDisk`, `TestAReloadedAgentFreezesNoSourceWithAStartedDisk` and `TestOnlyAFrontEndThatKeepsItsRegionHasNotResetTheDevice`.
