@@ -13,6 +13,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/apiclient"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/image"
 	"drainless/internal/store/pool"
 )
@@ -89,7 +90,7 @@ func renewDiskGrant(ctx context.Context, client *apiclient.Client, grant *apiv1.
 // requestImportSpace calls request with the space that source needs in a disk of diskBytes. It reads the
 // whole image for the exact amount only if there is no space for the estimate.
 func requestImportSpace(ctx context.Context, source *image.Source, diskBytes uint64, request func(dataBytes *uint64) error) error {
-	indexBytes := image.EstimateIndexBytes(diskBytes)
+	indexBytes := vdisk.EstimateIndexBytes(diskBytes)
 	estimatedBytes := source.EstimateDataBytes() + indexBytes
 	if err := request(&estimatedBytes); status.Code(err) != codes.ResourceExhausted {
 		return err

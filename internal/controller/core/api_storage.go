@@ -8,6 +8,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/grants"
+	"drainless/internal/controller/core/segments"
 )
 
 // CreateDisk implements the operator API.
@@ -16,7 +17,7 @@ func (c *Core) CreateDisk(request *apiv1.CreateDiskRequest) (query Query[*apiv1.
 		if err := c.validateNewDisk(request.Name, request.SizeBytes); err != nil {
 			return 0, err
 		}
-		value, err := c.placeDisk(request.Name, request.SizeBytes, request.GetImportDataBytes(), c.storage.ChooseCell())
+		value, err := c.placeDisk(request.Name, request.SizeBytes, segments.SplitImportBytes(request.GetImportDataBytes(), request.SizeBytes), c.storage.ChooseCell())
 		if err != nil {
 			return 0, err
 		}

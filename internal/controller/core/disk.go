@@ -65,9 +65,9 @@ func (c *Core) checkDiskCapacity() error {
 }
 
 // placeDisk returns the record of a new disk that has space for dataBytes.
-func (c *Core) placeDisk(name string, sizeBytes, dataBytes uint64, key cells.Key) (*record.Disk, error) {
+func (c *Core) placeDisk(name string, sizeBytes uint64, importSize segments.ImportSize, key cells.Key) (*record.Disk, error) {
 	value := &record.Disk{Id: c.newID(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: c.clock.Now().UnixNano()}
-	if err := c.storage.PlaceSegments(value, min(dataBytes, sizeBytes), key); err != nil {
+	if err := c.storage.PlaceSegments(value, importSize, key); err != nil {
 		return nil, status.Error(codes.ResourceExhausted, err.Error())
 	}
 	return value, nil
@@ -75,7 +75,7 @@ func (c *Core) placeDisk(name string, sizeBytes, dataBytes uint64, key cells.Key
 
 // createDisk creates an empty disk that validateNewDisk has accepted, in the cell of the VM with vmID. A diskID of zero selects a random one.
 func (c *Core) createDisk(diskID uint64, name string, sizeBytes, vmID uint64) *disk {
-	value, err := c.placeDisk(name, sizeBytes, 0, cells.GetVMKey(vmID))
+	value, err := c.placeDisk(name, sizeBytes, segments.ImportSize{}, cells.GetVMKey(vmID))
 	if err != nil {
 		panic(err) // An empty disk takes no space, so the result of CheckCapacity still holds.
 	}

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"encoding/binary"
 	"maps"
 	"testing"
 	"time"
@@ -15,8 +16,6 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/store/image"
-	"drainless/internal/testing/knownissue"
 )
 
 func newAttachRequest(diskName string) *apiv1.CreateVmRequest {
@@ -66,11 +65,38 @@ func TestImportIsAcceptedIfEachNodeHasSpaceForItsShareOfTheIndex(t *testing.T) {
 		store.Health.CapacityBytes = 40 * coretest.Mebibyte
 	}
 	c.Sleep(3 * time.Second)
-	indexBytes := image.EstimateIndexBytes(sizeBytes)
-	_, err := coretest.Call(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "image", SizeBytes: sizeBytes, ImportDataBytes: &indexBytes})
-	// Each of the nine nodes gets a third of the segments.
-	coretest.MustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "control", SizeBytes: sizeBytes, ImportDataBytes: new(indexBytes / 3)})
-	knownissue.ExpectFailure(t, "import-that-fits-is-refused", err)
+	indexBytes := vdisk.EstimateIndexBytes(sizeBytes)
+	// Any node may get all of the data, but each gets only a third of the segments and of their index.
+	request := &apiv1.CreateDiskRequest{Name: "image", SizeBytes: sizeBytes, ImportDataBytes: new(2 * indexBytes)}
+	coretest.RequireRefusal(c, (*core.Core).CreateDisk, request, codes.ResourceExhausted, "free space")
+	coretest.MustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "image", SizeBytes: sizeBytes, ImportDataBytes: &indexBytes})
+	coretest.MustCall(c, (*core.Core).CreateDisk, &apiv1.CreateDiskRequest{Name: "empty", SizeBytes: sizeBytes})
+	importIndex := func(name string) error {
+		grant := c.GrantDisk(name)
+		_, err := coretest.Call(c, coretest.AsQuery((*core.Core).RenewDiskGrant), &apiv1.RenewDiskGrantRequest{DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber, ImportDataBytes: &indexBytes})
+		if err == nil {
+			completion := coretest.NewImportCompletion(grant)
+			completion.StoreState = encodeEmptyStoreState(grant)
+			coretest.MustCall(c, coretest.AsQuery((*core.Core).ReleaseDisk), completion)
+		}
+		return err
+	}
+	require.NoError(t, importIndex("image"))
+
+	for _, store := range c.Stores {
+		store.Health.LiveBytes = new(uint64(25 * coretest.Mebibyte))
+	}
+	c.RestartController(0)
+	c.Sleep(5 * time.Second)
+	require.ErrorContains(t, importIndex("empty"), "would fill")
+	require.NoError(t, importIndex("image"), "the nodes have its index already")
+}
+
+// encodeEmptyStoreState is coretest.EncodeStoreState without positions, for any number of segments.
+func encodeEmptyStoreState(grant *apiv1.GrantDiskResponse) []byte {
+	const wordBytes, headerWordCount, segmentWordCount = 8, 4, 16
+	header := coretest.EncodeStoreState(grant.Disk.Id, grant.GrantNumber)[:(headerWordCount-1)*wordBytes]
+	return append(binary.LittleEndian.AppendUint64(header, uint64(len(grant.Segments))), make([]byte, len(grant.Segments)*segmentWordCount*wordBytes)...)
 }
 
 // awaitOwner makes store-0 report that it waits for the holder of grantNumber, and returns a function that gives the answer so far.

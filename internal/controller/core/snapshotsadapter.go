@@ -67,7 +67,7 @@ func (e snapshotsEnvironment) AddIncompleteDisk(name string, sizeBytes, dataByte
 	if err := e.c.validateNewDisk(name, sizeBytes); err != nil {
 		return nil, err
 	}
-	value, err := e.c.placeDisk(name, sizeBytes, dataBytes, e.c.storage.ChooseCell())
+	value, err := e.c.placeDisk(name, sizeBytes, segments.ImportSize{DataBytes: dataBytes}, e.c.storage.ChooseCell())
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,8 @@ type Disk struct {
 	// Once a growth was requested: the size at the creation, from which the layout follows, and the size that size_bytes is to reach.
 	LayoutBytes    uint64 `protobuf:"varint,170,opt,name=layout_bytes,json=layoutBytes,proto3" json:"layout_bytes,omitempty"`
 	RequestedBytes uint64 `protobuf:"varint,171,opt,name=requested_bytes,json=requestedBytes,proto3" json:"requested_bytes,omitempty"`
+	// The index that the last complete import has written, and that the next one replaces. Zero if it is unknown.
+	ImportIndexBytes uint64 `protobuf:"varint,260,opt,name=import_index_bytes,json=importIndexBytes,proto3" json:"import_index_bytes,omitempty"`
 	// As in drainless.v1.Disk.
 	MaxIops           uint64 `protobuf:"varint,172,opt,name=max_iops,json=maxIops,proto3" json:"max_iops,omitempty"`
 	MaxBytesPerSecond uint64 `protobuf:"varint,173,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
@@ -145,6 +147,13 @@ func (x *Disk) GetLayoutBytes() uint64 {
 func (x *Disk) GetRequestedBytes() uint64 {
 	if x != nil {
 		return x.RequestedBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetImportIndexBytes() uint64 {
+	if x != nil {
+		return x.ImportIndexBytes
 	}
 	return 0
 }
@@ -783,7 +792,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xf3\a\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xa2\b\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -792,7 +801,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\rsegment_bytes\x18\x04 \x01(\x04R\fsegmentBytes\x12!\n" +
 	"\fstripe_bytes\x18, \x01(\x04R\vstripeBytes\x12\"\n" +
 	"\flayout_bytes\x18\xaa\x01 \x01(\x04R\vlayoutBytes\x12(\n" +
-	"\x0frequested_bytes\x18\xab\x01 \x01(\x04R\x0erequestedBytes\x12\x1a\n" +
+	"\x0frequested_bytes\x18\xab\x01 \x01(\x04R\x0erequestedBytes\x12-\n" +
+	"\x12import_index_bytes\x18\x84\x02 \x01(\x04R\x10importIndexBytes\x12\x1a\n" +
 	"\bmax_iops\x18\xac\x01 \x01(\x04R\amaxIops\x120\n" +
 	"\x14max_bytes_per_second\x18\xad\x01 \x01(\x04R\x11maxBytesPerSecond\x12$\n" +
 	"\x0ecreate_unix_ns\x18\x05 \x01(\x03R\fcreateUnixNs\x12*\n" +

@@ -7,15 +7,9 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/rpc/vdisk"
 )
-
-// The engine counts three checkpoints, each with a record of 41 bytes per zero range of at most 4 MiB.
-const zeroRangeBytes, zeroRecordBytes = 4 << 20, 3 * 41
-
-// EstimateIndexBytes returns the space that a replica needs for the holes of an import into a disk of diskBytes.
-func EstimateIndexBytes(diskBytes uint64) uint64 {
-	return diskBytes / zeroRangeBytes * zeroRecordBytes
-}
 
 // EstimateDataBytes returns the size of the image without its holes and that of its overlays, which bounds CountDataBytes. It reads no data.
 func (s *Source) EstimateDataBytes() (dataBytes uint64) {
@@ -52,7 +46,7 @@ func (s *Source) CountDataBytes(ctx context.Context) (dataBytes uint64, err erro
 		runOffset := offset
 		for run, isZero := range splitRuns(chunk) {
 			if isZero {
-				dataBytes += zeroRecordBytes
+				dataBytes += vdisk.ZeroRecordBytes
 			} else {
 				dataBytes += uint64(len(run))
 				overlayBlocks.removeRange(runOffset, int64(len(run)))

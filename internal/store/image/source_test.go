@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/testing/knownissue"
 )
 
@@ -311,5 +312,5 @@ func TestZerosOutsideHolesAreCountedAsRecords(t *testing.T) {
 	defer source.File.Close()
 	dataBytes, err := source.CountDataBytes(t.Context())
 	require.NoError(t, err)
-	require.EqualValues(t, 3*(blockBytes+zeroRecordBytes), dataBytes)
+	require.EqualValues(t, 3*(blockBytes+vdisk.ZeroRecordBytes), dataBytes)
 }

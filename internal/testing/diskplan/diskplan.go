@@ -92,7 +92,7 @@ func (p *Planner) AddStore(name, address, failureDomain string, incarnation uint
 // AddDisk returns a disk that has had no grant outside the records.
 func (p *Planner) AddDisk(name string, sizeBytes uint64) (*segments.Disk, error) {
 	disk := &record.Disk{Id: p.random.Uint64(), Name: name, SizeBytes: sizeBytes, CreateUnixNs: time.Now().UnixNano(), HasAllGrants: true}
-	if err := p.manager.PlaceSegments(disk, 0, 0); err != nil {
+	if err := p.manager.PlaceSegments(disk, segments.ImportSize{}, 0); err != nil {
 		return nil, err
 	}
 	return p.manager.LoadDisk(disk), nil

@@ -1,6 +1,6 @@
 # A killed export could leave neither the old nor the new backup
 
-**Found by** a model that wrote the seeded test of export chains. `disk export --overwrite` was killed after it had renamed the image, and before the manifest. `disk restore` refused the pair, and `--since` built an overlay on the manifest of an image that was gone.
+**Found by** a model, by reading. If `disk export --overwrite` was killed between the renames of the image and the manifest, `disk restore` refused the pair, and `--since` built an overlay on the manifest of an image that was gone.
 
 **Cause.** Two renames are not atomic. The first also frees the old image, which can take seconds.
 
@@ -9,4 +9,4 @@ A fixed hidden name would need a lock against concurrent exports, and a lock on 
 
 **Cost.** One more sync of the directory. A copy of the two files after such a kill is still refused, and so is the pair by release 0.4.0.
 
-**Test.** `TestFilesStayTogetherIfOnlyTheFirstIsRenamed` and `TestRandomExportChainsRestoreTheirSnapshots`.
+**Test.** `TestFilesStayTogetherIfOnlyTheFirstIsRenamed`. `TestRandomExportChainsRestoreTheirSnapshots` also kills exports at their first rename, but on tmpfs that rarely lands before the second.

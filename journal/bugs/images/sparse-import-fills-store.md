@@ -4,6 +4,6 @@
 
 **Cause.** The engine keeps an index record for each 4 MiB of a zero range, and the import requested space only for its data.
 
-**Fix.** It also requests 31 MiB per TiB of the disk. Like the data, all of that must fit on each node that gets a segment. A second tester (a model) found that zeros outside holes, as on a block device, take five times that, so each run of them now counts too. The zero ranges remain, since they replace whatever the disk had.
+**Fix.** It also requests 31 MiB per TiB of the disk. Each node [needs its share](import-that-fits-is-refused.md). A second tester (a model) found that zeros outside holes, as on a block device, take five times that, so each run of them now counts too. The zero ranges remain, since they replace whatever the disk had.
 
 **Test.** `TestImportRequestsSpaceForItsZeroRanges` and `TestZerosOutsideHolesAreCountedAsRecords`.

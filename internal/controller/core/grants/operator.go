@@ -80,7 +80,7 @@ func (l *Ledger) RenewOperatorGrant(request *apiv1.RenewDiskGrantRequest) error 
 
 // BeginImport reserves dataBytes on the store nodes for as long as the import renews its grant.
 func (l *Ledger) BeginImport(dataBytes uint64) error {
-	if err := l.disk.BeginImport(min(dataBytes, l.disk.SizeBytes)); err != nil {
+	if err := l.disk.BeginImport(segments.SplitImportBytes(dataBytes, l.disk.SizeBytes)); err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	l.editRecord().IsIncomplete = true
@@ -113,7 +113,7 @@ func (l *Ledger) ReleaseOperatorGrant(request *apiv1.ReleaseDiskRequest) error {
 		return nil
 	}
 	if request.IsImportComplete {
-		l.editRecord().IsIncomplete = false
+		l.editRecord().IsIncomplete, l.editRecord().ImportIndexBytes = false, l.disk.GetRunningImportSize().IndexBytes
 	}
 	l.openSurvey = nil // Its answers may predate the end of the import.
 	l.endOperatorGrant()

@@ -27,6 +27,7 @@ type Disk struct {
 	finalPositions finalPositions
 	// importBytes is what a running import has reserved on each store.
 	importBytes map[*Store]int64
+	importSize  ImportSize
 	// segmentsWithCuts has a bit for each segment whose latest report of snapshots lists any.
 	segmentsWithCuts uint64
 	// tombstoneIncarnations are those of the stores that have reported the disk as deleted in this term.
@@ -46,7 +47,7 @@ func (m *Manager) CheckCapacity() error {
 
 // PlaceSegments gives the record of a new disk its segments, on stores that have space for
 // dataBytes wherever in the disk those are. It prefers the cell of key, and changes no other record.
-func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64, key cells.Key) error {
+func (m *Manager) PlaceSegments(value *record.Disk, size ImportSize, key cells.Key) error {
 	m.updateCells()
 	segmentCount := m.chooseLayout(value, key)
 	segmentBytes := getSegmentBytes(value, segmentCount)
@@ -59,7 +60,7 @@ func (m *Manager) PlaceSegments(value *record.Disk, dataBytes uint64, key cells.
 	}()
 	for range segmentCount {
 		members, err := m.chooseNewMembers(key, func(s *Store) bool {
-			return s.hasSpace(min(plannedBytes[s]+segmentBytes, int64(dataBytes)), newDiskShare)
+			return s.hasSpace(size.getShare(plannedBytes[s]+segmentBytes, value.SizeBytes), newDiskShare)
 		})
 		if err != nil {
 			return err
@@ -135,12 +136,13 @@ func (m *Manager) removeGroups(d *Disk) {
 }
 
 // BeginImport reserves space for dataBytes that replace the contents of d, unless it has done so already.
-func (d *Disk) BeginImport(dataBytes uint64) error {
+func (d *Disk) BeginImport(size ImportSize) error {
 	if d.importBytes != nil {
 		return nil
 	}
 	var stores []*Store
 	segmentBytes, liveBytes, addedBytes := map[*Store]int64{}, map[*Store]int64{}, map[*Store]int64{}
+	replacedBytes, previous := map[*Store]int64{}, ImportSize{IndexBytes: min(d.ImportIndexBytes, size.IndexBytes)}
 	for index, g := range d.groups {
 		for _, r := range g.getVoters() {
 			stores = append(stores, r.store)
@@ -148,11 +150,12 @@ func (d *Disk) BeginImport(dataBytes uint64) error {
 			// An overwrite frees nothing that a snapshot has, which may be all of the data.
 			if d.segmentsWithCuts>>index&1 == 0 {
 				liveBytes[r.store] += segmentID{d, uint32(index)}.getLiveBytes()
+				replacedBytes[r.store] += d.getSegmentBytes()
 			}
 		}
 	}
 	for _, s := range stores {
-		addedBytes[s] = max(min(segmentBytes[s], int64(dataBytes))-liveBytes[s], 0)
+		addedBytes[s] = max(size.getShare(segmentBytes[s], d.SizeBytes)-liveBytes[s]-previous.getShare(replacedBytes[s], d.SizeBytes), 0)
 		// The stores report a replica's size only to within an eighth.
 		if addedBytes[s] > liveBytes[s]/8 && !s.hasSpace(addedBytes[s], newDiskShare) {
 			err := fmt.Errorf("up to %d more bytes of disk %q would fill store node %s above %.0f%%", addedBytes[s], d.Name, s.Name, 100*newDiskShare)
@@ -162,7 +165,7 @@ func (d *Disk) BeginImport(dataBytes uint64) error {
 			return err
 		}
 	}
-	d.importBytes = addedBytes
+	d.importBytes, d.importSize = addedBytes, size
 	for s, byteCount := range addedBytes {
 		s.reservedBytes += byteCount
 	}

@@ -232,6 +232,10 @@ func (m *Manager) startCopy(c *clone, d *segments.Disk) error {
 		return err
 	}
 	dataBytes := m.estimateDataBytes(c.source, c.getSourceDisk()) // BeginImport subtracts what has been copied.
+	// A clone writes no index for its holes, which the renewal would assume.
+	if err := d.BeginImport(segments.ImportSize{DataBytes: dataBytes}); err != nil {
+		return status.Error(codes.ResourceExhausted, err.Error())
+	}
 	if _, err := m.config.Grants.RenewDiskGrant(&apiv1.RenewDiskGrantRequest{DiskId: d.Id, GrantNumber: c.GrantNumber, ImportDataBytes: &dataBytes}); err != nil {
 		return err
 	}

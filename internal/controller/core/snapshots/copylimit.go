@@ -54,7 +54,7 @@ func (c *clone) isWaiting() bool { return !c.waitStartTime.IsZero() }
 
 // beginWait reserves the space of the copy, so that the cluster accepts no more clones than it can store.
 func (m *Manager) beginWait(c *clone, d *segments.Disk) error {
-	if err := d.BeginImport(m.estimateDataBytes(c.source, c.getSourceDisk())); err != nil {
+	if err := d.BeginImport(segments.ImportSize{DataBytes: m.estimateDataBytes(c.source, c.getSourceDisk())}); err != nil {
 		return err
 	}
 	c.waitStartTime, m.limiter.waiting = m.config.Clock.Now(), append(m.limiter.waiting, c)
