@@ -138,6 +138,8 @@ type cluster struct {
 	fleet            *simhost.Fleet
 	hostCount        int
 	storeCredentials []*pki.Credentials
+	// nodeDialOptions are those of every node.
+	nodeDialOptions []grpc.DialOption
 	// positionDirectory has the nodes' position files.
 	positionDirectory string
 	// etcd is nil if the controllers embed theirs. otherEndpoints are its other members.
@@ -198,7 +200,7 @@ func (c *cluster) connectNodes(hostCount int) {
 		if role == pki.RoleStore {
 			c.storeCredentials = append(c.storeCredentials, credentials)
 		}
-		return nodelink.Config{Transport: transport.New(credentials, nil), Addresses: c.addresses}
+		return nodelink.Config{Transport: transport.New(credentials, nil), Addresses: c.addresses, DialOptions: c.nodeDialOptions}
 	}
 	for _, name := range listHostNames(hostCount) {
 		config := newLinkConfig(pki.RoleHost, name)

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/backup"
+	"drainless/internal/rpc/pki"
 )
 
 func (p *process) restartWithMembers(members ...*process) {
@@ -190,6 +191,16 @@ func TestCallNamesWhatAStartingControllerWaitsFor(t *testing.T) {
 				_, err := c.client.ListDisks(c.ctx, &apiv1.ListDisksRequest{})
 				require.Error(t, err)
 				return strings.Contains(err.Error(), expectedCause)
+			})
+			// c.client sends a change only to a leader.
+			connection, err := c.client.GetTransport().NewClient([]string{first.address}, pki.RoleController)
+			require.NoError(t, err)
+			defer connection.Close()
+			c.waitUntil("a refused change is audited", func() bool {
+				require.Error(t, getError(apiv1.NewOperatorServiceClient(connection).DeleteDisk(c.ctx, &apiv1.DeleteDiskRequest{Name: "data"})))
+				log, err := os.ReadFile(first.log.Name())
+				require.NoError(t, err)
+				return strings.Contains(string(log), "method=DeleteDisk outcome=Unavailable")
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -49,7 +51,22 @@ func TestRevocationHoldsDespiteTheIssuersClockAndSparesTheNextCertificate(t *tes
 // The cluster has never had a disk, so only the revocation makes the nodes follow its records.
 func TestOperatorWhoWasRevokedAfterTheBackupGetsNoConfirmationCode(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, 1)
+	testRevocationAfterTheBackup(t, startCluster(t, 1, 1))
+}
+
+func TestRevokedOperatorGetsNoConfirmationCodeIfTheNodesLinksAreSlow(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.nodeDialOptions = []grpc.DialOption{grpc.WithUnaryInterceptor(
+		func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			time.Sleep(1200 * time.Millisecond)
+			return invoke(ctx, method, request, reply, connection, options...)
+		})}
+	c.startNodes(1, 1)
+	testRevocationAfterTheBackup(t, c)
+}
+
+func testRevocationAfterTheBackup(t *testing.T, c *cluster) {
 	single, backupPath := c.controllers[0], filepath.Join(t.TempDir(), "backup")
 	former, _ := c.connectOperator("former", 0)
 	require.NoError(t, getError(backup.Save(c.ctx, c.client.GetBackupService(), backupPath, false)))

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"drainless/internal/controller/access"
+	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
 
@@ -23,8 +25,14 @@ func (d *daemon) serveCause(listener net.Listener, getCause func() error) (stop 
 		return nil, err
 	}
 	options := d.config.Transport.GetServerOptions(clientRoles...)
-	server := grpc.NewServer(append(options, grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
-		return status.Error(codes.Unavailable, getCause().Error())
+	audit := &access.AuditLog{Logger: d.config.Logger}
+	server := grpc.NewServer(append(options, grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		err := status.Error(codes.Unavailable, getCause().Error())
+		// Every node connects again and again meanwhile.
+		if method, _ := grpc.MethodFromServerStream(stream); !access.IsReadMethod(method) && isUser(stream.Context()) {
+			audit.LogRefusal(stream.Context(), method[:min(len(method), 2*maxMethodBytes)], err)
+		}
+		return err
 	}))...)
 	ctx, closeSockets := context.WithCancel(context.Background())
 	go server.Serve(transport.LimitHandshakes(closingListener{duplicate, ctx})) //nolint:errcheck // It ends with Stop.
@@ -32,6 +40,11 @@ func (d *daemon) serveCause(listener net.Listener, getCause func() error) (stop 
 		closeSockets() // Stop waits for unfinished handshakes.
 		server.Stop()
 	}, nil
+}
+
+func isUser(ctx context.Context) bool {
+	_, err := transport.RequireRole(ctx, pki.RoleOperator, pki.RoleViewer)
+	return err == nil
 }
 
 // closingListener accepts TCP connections that are closed when ctx ends.

@@ -25,7 +25,7 @@ import (
 	"drainless/internal/store/pool"
 )
 
-var chainSeedCount = flag.Uint64("chain-seeds", 2, "number of seeds of TestRandomExportChainsRestoreTheirSnapshots, from -seed on")
+var chainSeedCount = flag.Uint64("chain-seeds", 3, "number of seeds of TestRandomExportChainsRestoreTheirSnapshots, from -seed on")
 
 const (
 	chainStepCount      = 14

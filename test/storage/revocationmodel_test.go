@@ -29,7 +29,7 @@ import (
 	"drainless/internal/testing/cluster"
 )
 
-var revocationSeedCount = flag.Uint64("revocation-seeds", 1, "number of seeds of TestRandomRevocationsMatchASet, from -seed on")
+var revocationSeedCount = flag.Uint64("revocation-seeds", 3, "number of seeds of TestRandomRevocationsMatchASet, from -seed on")
 
 const revocationStepCount = 10
 

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -166,6 +167,17 @@ type linkState struct {
 	lastStamp  int64
 }
 
+// waitUntilConnected reports whether the first attempt of connection has succeeded.
+func waitUntilConnected(ctx context.Context, connection *grpc.ClientConn) bool {
+	connection.Connect()
+	for state := connection.GetState(); state != connectivity.Ready; state = connection.GetState() {
+		if state == connectivity.TransientFailure || !connection.WaitForStateChange(ctx, state) {
+			return false
+		}
+	}
+	return true
+}
+
 // runConnection reports whether the controller sent anything, and why the stream ended.
 func runConnection[Message, Command any](ctx context.Context, config Config, address string, connectTimeout time.Duration, state *linkState, open Opener[Message, Command], serve func(context.Context, Stream[Message, Command]) error) (bool, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -180,6 +192,13 @@ func runConnection[Message, Command any](ctx context.Context, config Config, add
 	watchdog := time.AfterFunc(connectTimeout, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
+	// The leader lets an operator confirm restored records soon after a store node's Hello, so that must follow its revocations.
+	if config.PositionPath != "" && state.revocations.List.GetDigest() != 0 && waitUntilConnected(ctx, connection) && watchdog.Stop() {
+		if err := state.revocations.Exchange(ctx, connection); status.Code(err) == codes.DeadlineExceeded {
+			return false, fmt.Errorf("exchange the revoked certificates: %w", err)
+		}
+		watchdog.Reset(connectTimeout)
+	}
 	inner, err := open(metadata.AppendToOutgoingContext(state.positions.appendToContext(ctx), stampKey, strconv.FormatInt(state.advanceStamp(time.Now().UnixNano()), 10)), connection)
 	if err != nil {
 		return false, cmp.Or(context.Cause(ctx), err)
