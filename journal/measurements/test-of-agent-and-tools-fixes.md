@@ -22,3 +22,5 @@ The rolling upgrade now starts from 0.4.0, the only release that the documents a
 - A reload that names the runtime directory by a bind mount too long for sockets, which by reading hangs the disks.
 - A `Resume` that fails for good in a live VMM, which by reading logs ten lines a second until a forced stop.
 - Full file systems beyond the one script, and libvirt.
+
+**Later.** [The slow link](../bugs/security/revoked-operator-confirms-restore.md) and [the bind mount](../bugs/agent/reload-by-long-bind-mount-hangs-disks.md) are fixed. A `Resume` that keeps failing now logs once a minute, which has no test. `TestRandomExportChainsRestoreTheirSnapshots` fills file systems.

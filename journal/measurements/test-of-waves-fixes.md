@@ -25,3 +25,6 @@ A model that had not written the fixes ran them as separate processes on one bus
 - A runner that reports its silent hook as running again, and then as ended, makes an operator's late plain acknowledgement mean `--no-reboot`.
 - `host confirm-down` asks no store node about a host whose VMs restored records lack.
 - Libvirt domains in a final proof were not tried.
+
+**Later.** The first, second, fourth and fifth lead were each shown by a test, and fixed: [the grown VM](../bugs/waves/grown-vm-fails-former-host.md), [the stage](../bugs/waves/shrunk-stage-does-not-halt.md), [the runner](../bugs/waves/repeated-acknowledgement-cancels-reboot.md) and [`confirm-down`](../bugs/waves/k9-confirm-down-of-running-host.md).
+The cost [is smaller now](../bugs/network/patched-hosts-verify-each-other.md). The third lead stays: after a restore, nothing tells an operator's cordon from a wave's.

@@ -19,6 +19,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/network"
+	"drainless/internal/handoff"
 	"drainless/internal/testing/testnetwork"
 )
 
@@ -154,7 +155,17 @@ func (m *reachabilityModel) checkVerdicts() (reached [][]int) {
 	return reached
 }
 
-// checkMove requires that a connected guest can move exactly to the hosts that it reaches with its MTU.
+// isSourceBeyondCut reports whether small frames of the first guest reach another one, but not that on the host with destinationIndex.
+func (m *reachabilityModel) isSourceBeyondCut(destinationIndex int) (isBeyondCut bool) {
+	arrived := m.exchangeFrames(func(int, int) (net.HardwareAddr, int) { return broadcastAddress, 64 })
+	for pair := range arrived {
+		isBeyondCut = isBeyondCut || pair[0] == 0
+	}
+	return isBeyondCut && !arrived[[2]int{0, destinationIndex}]
+}
+
+// checkMove requires that a connected guest can move exactly to the hosts that it reaches with its MTU,
+// and that another can leave for a connected host, unless it would lose the hosts that it still reaches.
 func (m *reachabilityModel) checkMove(reached [][]int) {
 	destinationIndex := 1 + m.random.IntN(len(m.hosts)-1)
 	source, destination := m.hosts[0], m.hosts[destinationIndex]
@@ -169,6 +180,8 @@ func (m *reachabilityModel) checkMove(reached [][]int) {
 	switch {
 	case len(reached[0]) > 0:
 		require.Equal(m.t, hasMTU && slices.Contains(reached[0], destinationIndex), err == nil, description)
+	case len(reached[destinationIndex]) > 0 && m.isSourceBeyondCut(destinationIndex):
+		require.NotEqual(m.t, handoff.SideDestination, source.requireRefusal(err, "no probe crosses"), description)
 	case len(reached[destinationIndex]) > 0:
 		require.Equal(m.t, hasMTU, err == nil, description)
 	}

@@ -213,3 +213,11 @@ func TestFirstCheckOfAGuestIsReportedAlsoWithoutAFault(t *testing.T) {
 	waitForAssertions(t, func(t *assert.CollectT) { assert.False(t, hosts[1].isCheckPending.Load()) })
 	require.Nil(t, hosts[1].fault.Load())
 }
+
+func TestPartlyBrokenSourceDoesNotBlameADestinationBeyondACut(t *testing.T) {
+	hosts := startVerifiedSegment(t, 4)
+	otherSwitch := addBridge(t)
+	require.NoError(t, errors.Join(netlink.LinkSetMaster(hosts[0].switchPort, otherSwitch), netlink.LinkSetMaster(hosts[3].switchPort, otherSwitch),
+		netlink.LinkSetMTU(hosts[0].switchPort, 1500)))
+	require.NotEqual(t, handoff.SideDestination, hosts[0].requireRefusal(hosts[0].tryMove(hosts[1]), "no probe crosses"))
+}

@@ -84,6 +84,9 @@ func classifySide(subject, reference side, path pathQuality) checkResult {
 		return checkResult{State: stateVerified}
 	case subject.IsIsolated && reference.HasUplink && path <= pathBlocked:
 		return newCheckResult(stateBroken, "the bridge has no uplink, while that of %s has one", reference.host)
+	case path != pathUnknown && reference.otherPath > path && subject.otherPath > reference.otherPath:
+		// They are on two sides of a cut, and the side of reference works less well.
+		return newCheckResult(stateSuspect, "%s, while each has a better path to another host", symptom)
 	case path != pathUnknown && reference.otherPath > path:
 		return newCheckResult(stateBroken, "%s, while %s has a better path to another host", symptom, reference.host)
 	case subject.otherPath == pathComplete && (path == pathUnknown || reference.otherPath != pathUnknown):

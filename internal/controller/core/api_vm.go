@@ -208,6 +208,11 @@ func (c *Core) checkPlacement(v *vm, requestedName string) error {
 // StartVM implements the operator API.
 func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) {
 	vmID, err := c.mutateVM(request.RequestId, request.Name, func(v *vm) (err error) {
+		if request.Host != "" {
+			if _, err := c.findHost(request.Host); err != nil {
+				return err
+			}
+		}
 		switch a := v.attempt; {
 		case checkStartable(v.Spec) != nil:
 			return checkStartable(v.Spec)
@@ -223,8 +228,6 @@ func (c *Core) StartVM(request *apiv1.StartVmRequest) (Query[*apiv1.Vm], error) 
 				request.Name, text.FormatID(a.Id), text.FormatID(a.Id))
 		case !v.IsActive && a == nil:
 			err = cmp.Or(v.grants.EnsureImportsComplete(), c.checkPlacement(v, request.Host))
-		case request.Host != "":
-			_, err = c.findHost(request.Host)
 		}
 		if err == nil {
 			c.requestStart(v, request.Host)

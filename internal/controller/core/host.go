@@ -50,6 +50,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	h.link.Connect(session)
 	h.controller = controller
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
+	hasRebootedInService := h.BootId != hello.BootId && !h.IsCordoned
 	h.Connect(hello)
 	c.counts.connectedHosts++
 	c.applyNetworkStatuses(h, hello.NetworkStatuses)
@@ -64,6 +65,9 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	for _, result := range hello.Results {
 		c.applyResult(h, result)
 		c.writes.Flush()
+	}
+	if hasRebootedInService {
+		c.scheduler.OnUnplannedReboot(h.schedule)
 	}
 	c.scheduler.OnHostConnected(h.schedule)
 	c.scheduler.QueueHostAndVMs(h.schedule)

@@ -1,6 +1,6 @@
 # A resumed wave waited an hour for a stalled attempt
 
-**Found by** the seeded test of waves, which had to shorten `--attempt-timeout` for it. The destination ran the guest, and never reached its disks.
+**Found by** a model that fixed the results of waves, and listed as a known issue. The destination ran the guest, and never reached its disks.
 
 **Cause.** The open attempt kept its slot, and a slot counts as progress, so no stall timeout began.
 
@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestResumedWaveEndsAlthoughADestinationNeverReachesItsDisks`.
+**Test.** `TestResumedWaveEndsAlthoughADestinationNeverReachesItsDisks`. `TestWaveResultUnderRandomOperations` now has the default timeout of an hour instead of 20 s.

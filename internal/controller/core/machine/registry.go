@@ -136,7 +136,10 @@ func (r *Registry) FindHosts(names []string) ([]*Host, error) { return findEach(
 
 // FindMachines is FindHosts, unless a name is that of a store node or a controller. Then all must be.
 func (r *Registry) FindMachines(names []string) ([]*Host, error) {
-	isAgentless := func(name string) bool { return r.hosts[name] == nil && r.findAgentlessNode(name) != nil }
+	isAgentless := func(name string) bool {
+		h := r.hosts[name]
+		return (h == nil || h.IsRemoved) && r.findAgentlessNode(name) != nil
+	}
 	if !slices.ContainsFunc(names, isAgentless) {
 		return r.FindHosts(names)
 	}

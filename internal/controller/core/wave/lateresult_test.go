@@ -107,3 +107,32 @@ func TestLateAcknowledgementAfterASilentRunnerHasReturnedKeepsTheWaitForAReboot(
 	c.Hosts[0].Reboot(0)
 	require.EqualValues(t, 1, c.WaitForWave(coretest.WaveFinished).DoneCount)
 }
+
+func TestStoreNodeWithTheNameOfARemovedHostCanBeInAWave(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.Hosts[1].PowerOff()
+	c.Sleep(time.Second)
+	c.ConfirmDown(c.Hosts[1])
+	c.RemoveHost("host-1")
+	c.Hosts, c.Stores = c.Hosts[:1], append(c.Stores, c.World.AddStore("host-1", ""))
+	c.Stores[3].Origin = &nodepb.Origin{MachineId: "storage"}
+	c.Sleep(time.Second)
+	c.StartWave(coretest.NewHookPolicy(1), "host-1")
+	c.WaitForPhase(coretest.HostSafe)
+	c.RestartController(0)
+	c.Sleep(5 * time.Second)
+	c.AcknowledgePatch("host-1")
+	require.Equal(t, coretest.HostChecking, c.ListWaveHosts()[0].Phase)
+}
+
+func TestEmptyPatchedHostThatCrashesIsASuspectUnlessItWasCordoned(t *testing.T) {
+	for _, isCordoned := range []bool{false, true} {
+		c := pauseAfterFirstHost(t)
+		if isCordoned {
+			c.CordonHosts("host-0")
+		}
+		c.Hosts[0].Reboot(time.Second)
+		c.Sleep(5 * time.Second)
+		require.Equal(t, !isCordoned, len(c.GetWave().SuspectHosts) == 1)
+	}
+}

@@ -254,6 +254,17 @@ func (s *Scheduler) checkPatchedHosts(w *Wave) {
 	}
 }
 
+// OnUnplannedReboot makes a host that an open wave has patched its suspect. With a VM, the loss of that one does so.
+func (s *Scheduler) OnUnplannedReboot(h *Host) {
+	if slices.ContainsFunc(h.vms, func(v *VM) bool { return v.IsActive && v.GetOwnerHost() == h }) {
+		return
+	}
+	for _, member := range h.listPatchedMembers() {
+		s.cordonSuspect(member.wave, h, h.Name+" has rebooted again since its patch, while it was in service")
+		s.writes.Flush()
+	}
+}
+
 // IsWatchedHost reports whether an open wave releases no host while h is disconnected.
 func (s *Scheduler) IsWatchedHost(h *Host) bool {
 	return slices.ContainsFunc(s.listOpenPatchWaves(), h.isPatchedBy)

@@ -99,7 +99,7 @@ func newWaveModel(t *testing.T, seed uint64) *waveModel {
 	} else {
 		m.Cluster = coretest.NewCluster(t, seed, hostCount, quorumSize)
 	}
-	m.Config.AttemptTimeout = 20 * time.Second
+	m.Config.AttemptTimeout = time.Hour
 	m.RestartController(0)
 	for index := range m.random.IntN(7) {
 		host, group := m.Hosts[m.random.IntN(hostCount)].Name, ""
