@@ -21,9 +21,9 @@ A reader (a model) that wrote none of these changes compared each with its prede
 | Change | Verdict |
 |---|---|
 | Four bursts of 800 frames instead of one of 3,200 (3913104f) | The burst is back in `TestMirrorOfOneLargeBurstEqualsTheTap`, which compares the mirror with whatever the tap has got. Linux 6.18 has no `qdisc_max_burst`, and delivered every frame, so that cause is still not shown. A frame that Linux drops before the tap is lost without a migration too. |
-| `test/network` at a load of 150 to 340 | The probes of slow peers were changed in 7ac1cfab. It passed at a load of about 200 before that, without the race detector. |
+| `test/network` at a load of 150 to 340 | The probes of slow peers were changed in 7ac1cfab. It then passed once with the race detector, at a load of about 140. |
 | 50 ms of storage latency in the tests of growth and hot-plug (49cfade5) | Restored. `startFio` now waits for a completed write, so each test has a part on a fast store and one with pending requests. |
-| `store abandon` in the audit (535c20a9) | Tightened. The nemesis gives it only for a disk whose user may have left no positions, and requires that it has wiped the one node and killed the other. Its pattern also missed the messages that name the wiped node first. |
+| `store abandon` in the audit (535c20a9) | Tightened. The nemesis gives it only for a disk whose user may have left no positions, and requires that it has wiped the one node and killed the other. Its pattern also missed the messages that name the wiped node first. Seed 7458 of the stage `disks` needed the command once, and passed. |
 | `store abandon` in the simulation (8fa81a73, e9de2364) | It excuses no wrong read, so it can hide only a wait. The remedy that is followed needs restored records. The operator now withholds the command while the first boot's host holds the disk. See below. |
 | The benchmark starts `unknown` VMs (de3607d9) | Right: the runbook says so, and the checker still judges each boot. |
 | The damage test accepts unreadable chunks (03cb04af) | Tightened: an unavailable block must be in a chunk that the engine lists. Its accounting is still skipped for such a log, since that needs the unreadable pages. |
@@ -51,7 +51,7 @@ A reader (a model) that wrote none of these changes compared each with its prede
 
 **When the simulation needs `store abandon`.** With the command only after a host's power loss, a wrong confirmation or a restore, 8 of 1,000 seeds stalled. In most, a guest had ended while its agent
 or the controller was down, which the guarantees did not name. With the command only while no guest ran that had ever held the disk, 5 of 1,500 stalled, as after a handoff whose destination did not hold it yet.
-With the command only while the current epoch was not held, 8 of 5,000 did, all after a cold start. The one that was read had not finished its recovery. The others were not traced, so only the first boot is asserted.
+With the command only while the current epoch was not held, 8 of 5,000 did, all after a cold start. The one that was read had not finished its recovery. The others were not traced, so only the first boot is asserted. That passed 3,000 further seeds.
 
 ## Test names that are gone since e5a5bb6
 

@@ -30,3 +30,5 @@ let the guest write up to 1,500 variables, and a reboot with about 700 took 10 t
 | `TestReplacementWaitsForAnOpenAttempt` | A VMM did not start within 30 s | The launcher had answered, so the time went into the sandbox's setup, which runs at a guest's CPU weight and creates a network namespace. The load average was about 100. The refusal was correct, and the cause is not shown. |
 | `TestMostlyStoppedNodeIsReportedAndReplaced`, with the race detector | It never saw the disk degraded | The log shows the node as slow for 2.7 s before its replacement, and the test sampled in between its signals. Its first leader now replaces nothing, so the state lasts until it is seen. |
 | `TestLoadSurvivesTheCompactionOfItsFirstRevision`, with the race detector | Its setup, one transaction of 1,000 records, had no answer in 6 s | The rest of the test took over 2 s instead of 0.2. It did not repeat in 240 runs. The setup now commits 100 at a time, but the cause is a guess. |
+
+On two cores that were shared with other work, the first then passed 25 of 25 runs, the changed second 10 of 10, and the third 60 of 60 with the race detector.
