@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/network"
@@ -31,7 +32,7 @@ var (
 
 const (
 	smallMTU = 1500
-	// frameDelay is how long a measurement waits for its frames. One that has missed a frame is repeated.
+	// frameDelay is a margin, since the kernel normally forwards a frame within the write that sends it.
 	frameDelay = 30 * time.Millisecond
 )
 
@@ -59,9 +60,11 @@ func (m *reachabilityModel) exchangeFrames(buildFrame func(sender, receiver int)
 		}
 	}
 	arrived, buffer := map[[2]int]bool{}, make([]byte, 2*segmentMTU)
+	time.Sleep(frameDelay)
 	for receiver, h := range m.hosts {
-		require.NoError(m.t, h.guest.file.SetReadDeadline(time.Now().Add(frameDelay)))
-		for frameBytes, err := h.guest.file.Read(buffer); err == nil; frameBytes, err = h.guest.file.Read(buffer) {
+		// A read with a deadline would skip the queued frames after a stall of this goroutine.
+		descriptor := int(h.guest.file.Fd())
+		for frameBytes, err := unix.Read(descriptor, buffer); err == nil; frameBytes, err = unix.Read(descriptor, buffer) {
 			var measurement int
 			var pair [2]int
 			_, scanErr := fmt.Sscan(string(buffer[payloadOffset:frameBytes]), &measurement, &pair[0], &pair[1])
@@ -170,6 +173,7 @@ func (m *reachabilityModel) checkMove(reached [][]int) {
 	destinationIndex := 1 + m.random.IntN(len(m.hosts)-1)
 	source, destination := m.hosts[0], m.hosts[destinationIndex]
 	hasMTU := m.getStatus(destinationIndex).Mtu >= m.getStatus(0).Mtu
+	isBeyondCut := m.isSourceBeyondCut(destinationIndex)
 	destination.instance.Close()
 	destination.directory = m.t.TempDir()
 	err := destination.launchGuest(m.t, true)
@@ -180,7 +184,7 @@ func (m *reachabilityModel) checkMove(reached [][]int) {
 	switch {
 	case len(reached[0]) > 0:
 		require.Equal(m.t, hasMTU && slices.Contains(reached[0], destinationIndex), err == nil, description)
-	case len(reached[destinationIndex]) > 0 && m.isSourceBeyondCut(destinationIndex):
+	case len(reached[destinationIndex]) > 0 && isBeyondCut:
 		require.NotEqual(m.t, handoff.SideDestination, source.requireRefusal(err, "no probe crosses"), description)
 	case len(reached[destinationIndex]) > 0:
 		require.Equal(m.t, hasMTU, err == nil, description)
