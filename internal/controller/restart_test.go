@@ -151,6 +151,8 @@ func TestGivenUpControllerIsRefusedWhileEtcdHasNoLeader(t *testing.T) {
 	t.Parallel()
 	c, restartOutdated := startClusterWithOutdatedMajority(t)
 	givenUp := c.controllers[0]
+	// The log saves a commit with the next entry. A member that knows of none has only lagged, and may join.
+	c.createDisk("another")
 	givenUp.kill()
 	restartOutdated()
 	c.restartWithOldRecords(c.controllers[1:])

@@ -35,3 +35,4 @@ These runs used new seeds, each on the code of its time. A seed takes about 0.13
 | 2,000,000 | 3,000 | 00dfc4a4 | None |
 | 3,000,000 | 8,000 | fa522434 | One: [a restored attempt blocked a stop](../bugs/controller/restored-attempt-blocks-stop.md) |
 | 4,000,000 | 6,500 | The fix of that | None |
+| 4,100,000 | 20,000 | 283422e4 to 7d9862e3, with the narrower final remedy | Two, also on the first of those commits: [a fenced owner, and a wait that was no poll](../bugs/controller/fenced-owner-blocks-adoption.md). Both pass since. |

@@ -1,13 +1,17 @@
 package etcd
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"hash/crc32"
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 )
@@ -73,6 +77,25 @@ func readEntry(config MemberConfig, index uint64) committedEntry {
 		break
 	}
 	return committedEntry{}
+}
+
+// readAppliedIndex returns the last entry that the database has, or zero while etcd has that open.
+// The log saves its commit index only with the next entry, so after a crash this can be the higher one.
+func readAppliedIndex(config MemberConfig) (index uint64) {
+	database, err := bbolt.Open(datadir.ToBackendFileName(getEtcdDirectory(config)), 0, &bbolt.Options{ReadOnly: true, Timeout: time.Nanosecond})
+	if err != nil {
+		return 0
+	}
+	defer database.Close()
+	_ = database.View(func(transaction *bbolt.Tx) error { // etcd reports an unreadable database.
+		if bucket := transaction.Bucket(schema.Meta.Name()); bucket != nil {
+			if value := bucket.Get(schema.MetaConsistentIndexKeyName); len(value) == binary.Size(index) {
+				index = binary.BigEndian.Uint64(value)
+			}
+		}
+		return nil
+	})
+	return index
 }
 
 // maxSampleCount bounds memberState.CommittedEntries.

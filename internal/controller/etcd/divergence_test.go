@@ -2,13 +2,17 @@ package etcd
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -81,4 +85,26 @@ func TestOnlyAMemberThatContradictsAQuorumIsGivenUp(t *testing.T) {
 		require.Equal(t, expected, listGivenUpMembers(map[string]memberState{"a": current, "b": current, "c": test.third}, 3), name)
 		require.Empty(t, listGivenUpMembers(map[string]memberState{"a": current, "b": newState(0, 1), "c": test.third}, 3), name)
 	}
+}
+
+func TestEntryThatOnlyTheDatabaseShowsAsAppliedIsCommitted(t *testing.T) {
+	config := MemberConfig{DataDirectory: t.TempDir()}
+	directory := getEtcdDirectory(config)
+	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(directory), nil)
+	require.NoError(t, err)
+	var entries []*raftpb.Entry
+	for index := range uint64(3) {
+		entries = append(entries, &raftpb.Entry{Term: new(uint64(2)), Index: new(index + 1)})
+	}
+	require.NoError(t, errors.Join(log.Save(&raftpb.HardState{Term: new(uint64(2)), Commit: new(uint64(1))}, entries), log.Close()))
+	require.NoError(t, os.MkdirAll(datadir.ToSnapDir(directory), 0o700))
+	database := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(directory))
+	schema.CreateMetaBucket(database.BatchTx())
+	database.BatchTx().LockOutsideApply()
+	schema.UnsafeUpdateConsistentIndex(database.BatchTx(), 2, 2)
+	database.BatchTx().Unlock()
+	require.NoError(t, database.Close())
+	stored, err := readStoredLog(config)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, stored.Committed.Index)
 }

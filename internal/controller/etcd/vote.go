@@ -92,8 +92,9 @@ func readStoredEntries(config MemberConfig) (stored storedLog, committed []commi
 			return storedLog{}, nil, err
 		}
 		stored.Term, stored.Vote = state.GetTerm(), state.GetVote()
+		commitIndex := max(state.GetCommit(), readAppliedIndex(config))
 		for _, entry := range entries {
-			if stored.End = (logEntry{Term: entry.GetTerm(), Index: entry.GetIndex()}); entry.GetIndex() <= state.GetCommit() {
+			if stored.End = (logEntry{Term: entry.GetTerm(), Index: entry.GetIndex()}); entry.GetIndex() <= commitIndex {
 				committed = append(committed, newCommittedEntry(entry.GetTerm(), entry.GetIndex(), entry.GetData()))
 			}
 		}

@@ -8,6 +8,8 @@
 
 **Fix.** A member without a leader publishes three committed entries of each of its latest terms. Two logs contradict each other if their terms fall as the index rises, or if one index has other data. A member that contradicts a quorum was given up, since only an override lets a quorum commit without it. It refuses to start, and the others count it as empty.
 
+The first build failed its test in 2 of 10 runs. The log saves its commit index only with the next entry, so a killed member can lack the commit of its only given-up write. Its database's applied index now counts too. If that lacks the write as well, Raft replaces it without harm, so the test makes a second write.
+
 **Rejected.** A contradiction of two logs alone does not show which was given up. Starting the lagging members in the order of their logs is unsafe beside 0.4.0, which orders them by name.
 
 **Not covered.** A peer of 0.4.0 publishes nothing, and a peer's samples begin at its last etcd snapshot. The comparison with a leader still applies then.
