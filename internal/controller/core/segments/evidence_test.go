@@ -94,6 +94,22 @@ func TestMaintenanceWaitsUntilThePeersHaveHeardFromTheirHosts(t *testing.T) {
 	}
 }
 
+func TestNewLeaderGrantsNoMaintenanceBeforeThePeersFirstHeartbeats(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	c.Stores[0].Health.EvidenceAgeNs = uint64(time.Minute)
+	c.RestartController(0)
+	for c.Term == nil || c.Term.Core == nil || c.Term.Core.GetClusterStatus().DegradedSegmentCount > 0 {
+		c.Sleep(coretest.NetworkLatency)
+	}
+	c.Term.Apply(func(leader *core.Core) {
+		query, err := leader.SetStoreMaintenance(coretest.NewMaintenanceRequest("store-1"))
+		require.NoError(t, err)
+		_, isReady, _ := query.Poll()
+		require.False(t, isReady)
+	})
+}
+
 func TestPermitWaitsUntilThePeersHaveEvidenceFromAfterTheDrain(t *testing.T) {
 	for name, requestPermit := range map[string]func(*coretest.Cluster){
 		"drain": func(c *coretest.Cluster) { c.DrainHosts(1, "host-1") },

@@ -77,7 +77,7 @@ func (m *Manager) deferStoreQuery(name string, mustWait func() bool, apply func(
 func (m *Manager) AwaitsEvidence(s *Store, startTime time.Time) bool {
 	isUnconfirmed := func(r replica) bool {
 		age := time.Duration(r.store.heartbeat.GetEvidenceAgeNs())
-		return r.store != s && r.store.IsConnected() && age > 0 && r.store.heartbeatTime.Add(-age).Before(startTime)
+		return r.store != s && r.store.IsConnected() && (r.store.heartbeatTime.IsZero() || age > 0 && r.store.heartbeatTime.Add(-age).Before(startTime))
 	}
 	return m.getTimeSince(startTime) < evidenceTimeout &&
 		slices.ContainsFunc(s.replicas, func(own *replica) bool { return slices.ContainsFunc(own.group.getMembers(), isUnconfirmed) })
