@@ -22,7 +22,7 @@ With only [the write retries](write-retries.md) changed, 12 of 30 cases with fin
 
 The first four were changed together, and left 2 of the 30. The last fixed those.
 
-With 25 seeds per resource and cause, 373 of 375 cases pass. Both others recover later, and are open:
+With 25 seeds per resource and cause, 373 of 375 cases pass. Both others recovered later, until [two more changes](../bugs/store/busy-links-recover-late.md):
 
 | Case | Why |
 |---|---|

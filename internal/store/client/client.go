@@ -32,6 +32,8 @@ const (
 	slowReadLatency = 20 * time.Millisecond
 	// avoidDuration is how long reads go elsewhere after a replica was late.
 	avoidDuration = 100 * time.Millisecond
+	// avoidExclusionDuration is how long after that no other member is avoided, unless it is silent.
+	avoidExclusionDuration = 500 * time.Millisecond
 	// retryDelay separates the attempts at a replica that answered "unavailable".
 	retryDelay = 50 * time.Millisecond
 	// watermarkDelay is how long a new watermark waits for a request to carry it.

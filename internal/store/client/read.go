@@ -70,8 +70,13 @@ func (s *session) rankMembers(op *operation) (slots [vdisk.ReplicaCount]int, pre
 	return slots, preferredCount
 }
 
-// avoidMembers steers the next reads away from slots.
-func (seg *segment) avoidMembers(slots slotSet, now time.Duration) {
+// avoidMembers steers the next reads away from slots. A member that still answers is not avoided soon after another:
+// it may be late only from that one's reads, and the overload would go round for good.
+func (s *session) avoidMembers(seg *segment, slots slotSet, now time.Duration) {
+	recentSlots := seg.selectSlots(func(m *member) bool { return m.lane.avoidUntil > max(0, now-avoidExclusionDuration) })
+	if recentSlots&^slots != 0 {
+		slots &= recentSlots | s.findSilentSlots(seg, now)
+	}
 	for slot := range slots.iterate {
 		seg.members[slot].lane.avoidUntil = now + avoidDuration
 	}
@@ -276,7 +281,7 @@ func (s *session) askOmittedMember(op *operation, now time.Duration) {
 	testhook.MarkBranch("client.third-replica-asked")
 	op.order.unlink()
 	if op.answered != 0 {
-		op.segment.avoidMembers(op.segment.dataSlots&^(op.omitted|op.answered), now)
+		s.avoidMembers(op.segment, op.segment.dataSlots&^(op.omitted|op.answered), now)
 		if op.dataAnswered == 0 && s.permitHedge(op, op.omitted.getFirst(), now) {
 			op.dataRequested |= op.omitted
 		}
@@ -328,7 +333,7 @@ func (s *session) checkLateRead(op *operation, now time.Duration) {
 // In any case it steers later reads away from the members that owe the payload.
 func (s *session) requestAnotherPayload(op *operation, now time.Duration) {
 	op.order.unlink()
-	op.segment.avoidMembers(op.dataRequested&^op.dataAnswered, now)
+	s.avoidMembers(op.segment, op.dataRequested&^op.dataAnswered, now)
 	unasked := op.segment.dataSlots &^ op.dataRequested
 	if slot := cmp.Or(unasked&op.answered, unasked).getFirst(); unasked != 0 && s.permitHedge(op, slot, now) {
 		testhook.MarkBranch("client.hedged-read")

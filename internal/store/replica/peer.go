@@ -244,7 +244,7 @@ func (p *peer) advanceTransfers(now time.Duration) {
 	if len(p.running) < maxTransfersPerPeer && now >= p.nextDueTime {
 		p.nextDueTime = math.MaxInt64
 		p.waiting = slices.DeleteFunc(p.waiting, func(next *pair) bool {
-			if len(p.running) == maxTransfersPerPeer || now < next.dueTime || next.transfer != nil || next.isCopy && !next.canStartCopy(now) {
+			if len(p.running) == maxTransfersPerPeer || now < next.dueTime || next.transfer != nil || next.isCopy && !next.canStartCopy(now) || next.awaitsOtherCatchUp(now) {
 				p.nextDueTime = min(p.nextDueTime, next.dueTime)
 				return false
 			}
@@ -281,4 +281,11 @@ func (p *peer) fillWindow(t *transfer, now time.Duration) error {
 		t.activityTime = now
 	}
 	return nil
+}
+
+// awaitsOtherCatchUp reports whether the other peer is sending what a catch-up from this one would pull too.
+func (p *pair) awaitsOtherCatchUp(now time.Duration) bool {
+	return !p.isCopy && !p.isFormer && slices.ContainsFunc(p.segment.pairs, func(other *pair) bool {
+		return other.transfer != nil && now < other.transfer.startTime+sourceTimeout
+	})
 }

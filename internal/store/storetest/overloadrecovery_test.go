@@ -362,3 +362,15 @@ func TestScanOverBusyLinksEndsInTime(t *testing.T) {
 	const scanIndex, seed = 1, 23
 	require.NoError(t, checkOverloadEnds(t, resourceLinks, scanIndex, seed))
 }
+
+func TestHostsDoNotAvoidOneBusyNodeAfterAnotherForGood(t *testing.T) {
+	t.Parallel()
+	const restartIndex, seed = 4, 50
+	require.NoError(t, checkOverloadEnds(t, resourceLinks, restartIndex, seed))
+}
+
+func TestRestartedNodeDoesNotPullTheSameBlocksFromBothPeers(t *testing.T) {
+	t.Parallel()
+	const restartIndex, seed = 4, 30
+	require.NoError(t, checkOverloadEnds(t, resourceLinks, restartIndex, seed))
+}

@@ -76,6 +76,9 @@ func (r *waveRunner) startWave() {
 		if r.startSample = r.members.sampleCompletions(); r.profile.sharesMachines {
 			r.endTime += replica.CompareDelay // A permit waits for the comparisons that follow the drain.
 		}
+		if r.network.getSlowRouteEndTime() > r.Now() {
+			r.startSample = completionSample{} // A daemon reports a stalled link as silent, which the simulated ones cannot be.
+		}
 	}
 }
 

@@ -17,6 +17,8 @@ Each heartbeat has the age of the node's evidence, which includes the longest si
 The first fix left waves and drains out. They now wait in the same way, from the moment at which only the permit is missing, and start again if anything else blocks the machine meanwhile. The wait does not count against `--stall-timeout`.
 The start of the drain would have cost nothing, but a drain of 12 s or more would have kept the whole window.
 
+The simulation then found, in one of 25,000 seeds, that a new leader took a node without a heartbeat for one of 0.4.0, which sends no age. It now waits for that heartbeat.
+
 A cut that follows a host's last echo is still missed. No check can exclude a later fault.
 
 ## Cost
@@ -25,4 +27,4 @@ Up to 6 s for each permit of a machine with a store node, and for `store mainten
 
 ## Test
 
-`TestMaintenanceWaitsUntilThePeersHaveHeardFromTheirHosts` and `TestPermitWaitsUntilThePeersHaveEvidenceFromAfterTheDrain` in `internal/controller/core/segments`.
+`TestMaintenanceWaitsUntilThePeersHaveHeardFromTheirHosts`, `TestNewLeaderGrantsNoMaintenanceBeforeThePeersFirstHeartbeats` and `TestPermitWaitsUntilThePeersHaveEvidenceFromAfterTheDrain` in `internal/controller/core/segments`.

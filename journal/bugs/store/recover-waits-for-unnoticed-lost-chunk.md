@@ -12,7 +12,7 @@ A seed gives up only the chunks that it knows to be unreadable when it joins the
 
 ## Fix
 
-A seed reports an unreadable chunk also while it copies, and forgets those that it gave up when it joined. The disk then has `is_recovery_blocked`, and the command fails and names the second recovery, whose plan lists the loss. The copy goes on if the pages become readable.
+A seed reports an unreadable chunk also while it copies, and forgets those that it gave up when it joined. The disk then has `is_recovery_blocked`, and the command fails and names the second recovery, whose plan lists the loss. On real processes that took 0.2 s, and the second recovery completed. The tester's script still fails, since it requires the first to succeed. The copy goes on if the pages become readable.
 
 Dropping the pages unasked would lose data that the operator has not confirmed, perhaps for a transient error. Reading them for the plan would take 1 GiB per segment of 256 GiB, within a survey's 10 s.
 
