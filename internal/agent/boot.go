@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -25,6 +26,9 @@ const (
 
 	pidNamespacePrefix = "pid-namespace-"
 )
+
+// copyNamePattern matches the name of a copy's directory, whatever follows it. A domain's socket holder has it inside JSON.
+var copyNamePattern = regexp.MustCompile(`^[0-9a-f]+-[0-9]+`)
 
 func (r *runtimeDirectory) loadBootID() (err error) {
 	if r.bootID, err = readBootID(r.path); !errors.Is(err, fs.ErrNotExist) {
@@ -164,11 +168,11 @@ func findCopyPath(process, directory string) string {
 	arguments, _ := os.ReadFile(process + "/cmdline")
 	workingDirectory, _ := os.Readlink(process + "/cwd")
 	prefix := filepath.Join(directory, "copies") + "/"
-	_, rest, isFound := strings.Cut(string(arguments)+workingDirectory+"/", prefix)
-	if !isFound || rest == "" {
-		return ""
+	_, rest, _ := strings.Cut(string(arguments)+workingDirectory, prefix)
+	if name := copyNamePattern.FindString(rest); name != "" {
+		return prefix + name
 	}
-	return prefix + rest[:strings.IndexAny(rest, "/ \x00")]
+	return ""
 }
 
 // findLockingAgent reads the kernel's table, since taking the lock could make a starting agent fail.
