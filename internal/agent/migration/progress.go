@@ -34,7 +34,7 @@ func (t *Transfer) BeginRound(remainingBytes, dirtyBytesPerSecond uint64) {
 		}
 	})
 	if current.number == 1 {
-		t.scheduleProgress(current.startBytes)
+		t.scheduleProgress(&rateMeter{sentBytes: current.startBytes, endTime: current.startTime})
 	}
 }
 
@@ -43,16 +43,33 @@ func (t *Transfer) CountSentBytes(sentBytes uint64) {
 	t.useMetrics(func(metrics *apiv1.AttemptMetrics) { metrics.SentBytes += sentBytes })
 }
 
-// scheduleProgress reports the progress periodically until the pause. sentBytes is the current total.
-func (t *Transfer) scheduleProgress(sentBytes uint64) {
+// rateMeter measures from the latest sample at which the total has grown. A slow pre-copy completes no
+// chunk in some intervals, and a rate of zero lets the controller cancel an attempt that is overdue.
+type rateMeter struct {
+	// The total has grown by addedBytes to sentBytes between startTime and endTime.
+	sentBytes, addedBytes uint64
+	startTime, endTime    time.Time
+}
+
+// measureRate returns zero only before the first byte, and once sentBytes has been constant for idleTimeout.
+func (m *rateMeter) measureRate(sentBytes uint64, now time.Time) (bytesPerSecond uint64) {
+	if sentBytes > m.sentBytes {
+		*m = rateMeter{sentBytes: sentBytes, addedBytes: sentBytes - m.sentBytes, startTime: m.endTime, endTime: now}
+	}
+	if m.addedBytes == 0 || now.Sub(m.endTime) >= idleTimeout {
+		return 0
+	}
+	return max(1, uint64(float64(m.addedBytes)/now.Sub(m.startTime).Seconds()))
+}
+
+// scheduleProgress reports the progress periodically until the pause.
+func (t *Transfer) scheduleProgress(meter *rateMeter) {
 	scheduler := t.config.Scheduler
-	startTime := scheduler.Now()
 	scheduler.Schedule(progressInterval, func() {
 		var isCopying, isReported bool
 		t.useMetrics(func(metrics *apiv1.AttemptMetrics) {
 			if isCopying = t.ctx.Err() == nil && metrics.PauseStartUnixNs == 0; isCopying {
-				bytesPerSecond := float64(metrics.SentBytes-sentBytes) / scheduler.Now().Sub(startTime).Seconds()
-				metrics.Progress, sentBytes = t.round.buildProgress(metrics.SentBytes, uint64(bytesPerSecond), t.throttle), metrics.SentBytes
+				metrics.Progress = t.round.buildProgress(metrics.SentBytes, meter.measureRate(metrics.SentBytes, scheduler.Now()), t.throttle)
 				isReported = t.config.Command.Assignment.Spec.MemoryBytes > minReportedMemoryBytes || t.throttle > 0
 			}
 		})
@@ -60,7 +77,7 @@ func (t *Transfer) scheduleProgress(sentBytes uint64) {
 			t.config.Machine.ReportProgress(t.attemptID)
 		}
 		if isCopying {
-			t.scheduleProgress(sentBytes)
+			t.scheduleProgress(meter)
 		}
 	})
 }
