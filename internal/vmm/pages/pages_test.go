@@ -124,6 +124,7 @@ func TestEmptyMemoryIsNeitherSentNorAllocated(t *testing.T) {
 	require.ErrorContains(t, c.loader.CheckComplete(), "have not arrived")
 	c.finishCopy(t)
 	require.Less(t, c.sentBytes.Load(), int64(2*pageBytes))
+	require.EqualValues(t, len(c.destination)-pageBytes, c.sender.GetZeroBytes())
 	var status unix.Stat_t
 	require.NoError(t, unix.Fstat(c.destinationDescriptor, &status))
 	require.LessOrEqual(t, status.Blocks*512, int64(hugepage.PageBytes))

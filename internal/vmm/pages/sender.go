@@ -58,6 +58,8 @@ type Sender struct {
 	isStreamUnacknowledged bool
 	// chunkCount is the sum over all connections.
 	chunkCount atomic.Uint32
+	// zeroBytes is the result of GetZeroBytes.
+	zeroBytes atomic.Uint64
 }
 
 // NewSender returns a Sender of memory, which must stay mapped during each Send.
@@ -69,6 +71,9 @@ func NewSender(link Link, memory []byte, config SenderConfig) *Sender {
 
 // SetOnPage replaces SenderConfig.OnPage between two calls of Send.
 func (s *Sender) SetOnPage(onPage func(index uint64, sent []byte)) { s.config.OnPage = onPage }
+
+// GetZeroBytes returns the size of all pages so far that were sent as ranges. It is safe for concurrent use.
+func (s *Sender) GetZeroBytes() uint64 { return s.zeroBytes.Load() }
 
 // Send sends the pages of dirtyLog, and clears each bit before it reads its page. Those pages are loaded
 // before any chunk that is sent later. After an error, the pages that it has not sent are dirty again.
@@ -232,6 +237,7 @@ func (w *writer) classifyPages() error {
 				w.config.OnPage(index, zeroPage[:])
 			}
 		}
+		w.zeroBytes.Add(uint64(pageCount+previousDataCount-len(w.dataPages)) * pageBytes)
 		isWhole := len(w.memory) >= max(hugepage.MinMemoryBytes, int(hugeIndex+1)*hugepage.PageBytes)
 		if isWhole && (isNew && len(w.dataPages) > previousDataCount || w.config.AllocatesZeroPages && !w.isAllocated[hugeIndex]) {
 			w.isAllocated[hugeIndex], w.hugeRuns = true, appendRun(w.hugeRuns, hugeIndex*pagesPerHugePage, pagesPerHugePage)

@@ -58,6 +58,12 @@ type convergence struct {
 	// bytesPerSecond is the best rate of any round. Short rounds are dominated by
 	// the round trip, and slow ones by other work.
 	bytesPerSecond float64
+	// coveredBytesPerSecond is the best rate of any round with its zero pages, which take time but not the link.
+	coveredBytesPerSecond float64
+	// roundZeroBytes were zero in the last round. zeroShares has their share of the last two rounds, and zero for the
+	// first one, which says nothing about what the guest writes.
+	roundZeroBytes float64
+	zeroShares     [2]float64
 	// dirtyBytesPerSecond is measured between the starts of the last two rounds.
 	dirtyBytesPerSecond float64
 	lastRoundTime       time.Time
@@ -92,6 +98,16 @@ func (c *convergence) recordRound(sentBytes, dirtyBytes uint64, startTime time.T
 	c.cleanShare = 1 - float64(dirtyBytes)/float64(c.memoryBytes)
 }
 
+// recordZeroPages follows recordRound, and takes what that round has covered without sending it.
+func (c *convergence) recordZeroPages(zeroBytes uint64, duration time.Duration) {
+	c.roundZeroBytes = float64(zeroBytes)
+	coveredBytes := c.roundBytes + c.roundZeroBytes
+	if c.coveredBytesPerSecond > 0 && coveredBytes > 0 {
+		c.zeroShares = [2]float64{c.zeroShares[1], c.roundZeroBytes / coveredBytes}
+	}
+	c.coveredBytesPerSecond = max(c.coveredBytesPerSecond, coveredBytes/max(duration, time.Microsecond).Seconds())
+}
+
 // getMaxIdleTime returns how long the transfer may wait between its last round
 // and the pause.
 func (c *convergence) getMaxIdleTime() time.Duration {
@@ -107,8 +123,20 @@ func (c *convergence) getWaitingRoundInterval(waitedTime time.Duration) time.Dur
 	return time.Duration(min(limit.Seconds(), 2*maxIdleBytes/c.dirtyBytesPerSecond) * float64(time.Second))
 }
 
+// getLinkBudgetBytes returns what the link sends within the budget.
+func (c *convergence) getLinkBudgetBytes() uint64 { return c.getBudgetAtRate(c.bytesPerSecond) }
+
+// getBudgetBytes returns the dirty set that fits the budget, if it has as many zero pages as the last rounds.
 func (c *convergence) getBudgetBytes() uint64 {
-	return uint64(min(c.bytesPerSecond, maxPauseBytesPerSecond) * c.budget.Seconds())
+	bytesPerSecond := c.coveredBytesPerSecond
+	if dataShare := 1 - min(c.zeroShares[0], c.zeroShares[1]); dataShare > 0 {
+		bytesPerSecond = min(bytesPerSecond, c.bytesPerSecond/dataShare)
+	}
+	return c.getBudgetAtRate(max(bytesPerSecond, c.bytesPerSecond))
+}
+
+func (c *convergence) getBudgetAtRate(bytesPerSecond float64) uint64 {
+	return uint64(min(bytesPerSecond, maxPauseBytesPerSecond) * c.budget.Seconds())
 }
 
 // shouldPause reports whether to pause with dirtyBytes left. If not, it may have

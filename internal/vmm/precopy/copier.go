@@ -35,13 +35,15 @@ type Copier struct {
 	throttle float64
 	// remainingBytes were dirty after the last round, and dirtyBytesPerSecond is their share of its duration.
 	remainingBytes, dirtyBytesPerSecond uint64
+	// getZeroBytes is SelfPause.GetZeroBytes, and returns 0 for any other VMM.
+	getZeroBytes func() uint64
 }
 
 // NewCopier returns a Copier whose last pages may take budget.
 func NewCopier(memory Memory, stream vmm.Stream, memoryBytes uint64, budget time.Duration) *Copier {
 	policy := newConvergence(budget, memoryBytes)
 	policy.throttleLimit = stream.GetMaxThrottle()
-	return &Copier{memory: memory, stream: stream, policy: policy, remainingBytes: memoryBytes}
+	return &Copier{memory: memory, stream: stream, policy: policy, remainingBytes: memoryBytes, getZeroBytes: func() uint64 { return 0 }}
 }
 
 // SetCollectedLate declares that Memory.SendRound collects each page's dirty bit just before it copies the page, not at its start.
@@ -50,7 +52,7 @@ func (c *Copier) SetCollectedLate() { c.policy.isCollectedLate = true }
 // SendRound returns once the destination has applied the round, so that no
 // pre-copy data is queued ahead of the pause.
 func (c *Copier) SendRound(ctx context.Context) error {
-	startTime, startBytes := time.Now(), c.stream.GetSentBytes()
+	startTime, startBytes, startZeroBytes := time.Now(), c.stream.GetSentBytes(), c.getZeroBytes()
 	c.stream.BeginRound(c.remainingBytes, c.dirtyBytesPerSecond)
 	if err := c.memory.SendRound(ctx); err != nil {
 		return err
@@ -62,6 +64,7 @@ func (c *Copier) SendRound(ctx context.Context) error {
 	c.remainingBytes = c.memory.GetRemainingBytes()
 	c.dirtyBytesPerSecond = uint64(float64(c.remainingBytes) / max(duration, time.Microsecond).Seconds())
 	c.policy.recordRound(c.stream.GetSentBytes()-startBytes, c.remainingBytes, startTime, duration)
+	c.policy.recordZeroPages(c.getZeroBytes()-startZeroBytes, duration)
 	c.stream.ReportRound()
 	return nil
 }

@@ -14,6 +14,8 @@ const thresholdDoublingInterval = 500 * time.Millisecond
 // SelfPause is a VMM that stops its guest by itself, once the dirty memory is below a threshold.
 type SelfPause interface {
 	IsPaused() bool
+	// GetZeroBytes returns the size of the pages that all rounds so far have covered without sending them.
+	GetZeroBytes() uint64
 	// RaisePauseThreshold raises that threshold by one step, to about maxBytes at most.
 	RaisePauseThreshold(ctx context.Context, maxBytes uint64) error
 }
@@ -21,6 +23,7 @@ type SelfPause interface {
 // CopyUntilPaused sends all rounds. The threshold rises only while they fit the budget: the dirty set
 // that Converge has accepted may be a lull of the guest, or lack pages that the VMM has counted as sent.
 func (c *Copier) CopyUntilPaused(ctx context.Context, selfPause SelfPause) error {
+	c.getZeroBytes = selfPause.GetZeroBytes
 	if err := c.SendRound(ctx); err != nil {
 		return err
 	}
@@ -33,7 +36,7 @@ func (c *Copier) CopyUntilPaused(ctx context.Context, selfPause SelfPause) error
 			return 0
 		}
 		// Unlike the VMM's estimate of the next round, the size of the last one is exact.
-		return max(c.memory.GetRemainingBytes(), uint64(c.policy.roundBytes))
+		return max(c.memory.GetRemainingBytes(), uint64(c.policy.roundBytes+c.policy.roundZeroBytes))
 	}
 	for fitStartTime := time.Now(); !selfPause.IsPaused(); {
 		maxBytes := c.policy.getBudgetBytes()
@@ -49,7 +52,7 @@ func (c *Copier) CopyUntilPaused(ctx context.Context, selfPause SelfPause) error
 			return err
 		}
 		// The estimate includes zero pages, so it is no reason to throttle a guest that Converge has accepted.
-		if uint64(c.policy.roundBytes) <= c.policy.getBudgetBytes() {
+		if uint64(c.policy.roundBytes) <= c.policy.getLinkBudgetBytes() {
 			dirtyBytes = min(dirtyBytes, getDirtyBytes())
 			continue
 		}

@@ -51,6 +51,8 @@ func (g *selfPausingGuest) SetThrottle(_ context.Context, fraction float64) erro
 	return nil
 }
 
+func (*selfPausingGuest) GetZeroBytes() uint64 { return 0 }
+
 func (g *selfPausingGuest) IsPaused() bool { return g.dirtyBytes+g.zeroBytes <= g.thresholdBytes }
 
 func (g *selfPausingGuest) RaisePauseThreshold(_ context.Context, maxBytes uint64) error {

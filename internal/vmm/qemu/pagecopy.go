@@ -262,6 +262,14 @@ func (o *outgoing) copyBulk(ctx context.Context, c *pageCopy, sentCount, freeCou
 	return err
 }
 
+// GetZeroBytes implements precopy.SelfPause. Without multifd, zero pages count as the few bytes of their records.
+func (o *outgoing) GetZeroBytes() uint64 {
+	if c := o.pageCopy.Load(); c != nil {
+		return c.sender.GetZeroBytes()
+	}
+	return 0
+}
+
 func (o *outgoing) setPageObserver(c *pageCopy, onPage func(index uint64, sent []byte)) {
 	o.relayMutex.Lock()
 	defer o.relayMutex.Unlock()
