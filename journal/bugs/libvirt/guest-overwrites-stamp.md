@@ -14,7 +14,7 @@
 | All, and a disk has since started or stopped | Gets an id that promises no stamp, and is judged as in release 0.4.0. |
 | All, unnoticed | Looks like an older image of release 0.4.0 with replaced XML. The refusal names the id with which the operator confirms it. |
 
-An id for a guest that has started no disk no longer overrides the XML, because a lack of stamps now proves nothing.
+The id of a guest that has started no disk since its boot now overrides only XML without an id, because an older image can have lost its stamps. Refusing that XML too was tried, and refused the latest image of every such guest after `save --xml`.
 
 **Not chosen.**
 

@@ -77,10 +77,13 @@ func GetStamp(id uint64) uint64 {
 }
 
 // CanOverride reports whether an image whose XML has xmlID is taken for that of currentID, unless its memory refutes that.
-// An older image that xmlID rightly describes never passes. A lack of stamps confirms nothing, since a guest can overwrite them.
+// An older image that xmlID rightly describes never passes. A guest can overwrite its stamps, so their lack refutes no id.
 func CanOverride(currentID, xmlID uint64) bool {
-	if IsStamped(currentID) {
+	switch {
+	case IsStamped(currentID):
 		return GetStamp(currentID) != GetStamp(xmlID)
+	case IsBound(currentID):
+		return xmlID == Missing
 	}
 	return IsStamped(xmlID) && currentID == RemoveStamp(xmlID)
 }

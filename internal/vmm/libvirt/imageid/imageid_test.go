@@ -102,9 +102,10 @@ func TestAnIDIsOverriddenOnlyIfTheMemoryCanRefuteIt(t *testing.T) {
 	stamped, blank, unbound := NewStamped(), NewBlank(), NewUnbound()
 	for _, xmlID := range []uint64{Missing, blank, unbound, NewStamped()} {
 		require.True(t, CanOverride(stamped, xmlID))
-		for _, currentID := range []uint64{0, Advance(unbound), NewBlank(), RemoveStamp(stamped)} {
+		for _, currentID := range []uint64{0, Advance(unbound), RemoveStamp(stamped)} {
 			require.False(t, CanOverride(currentID, xmlID))
 		}
+		require.Equal(t, xmlID == Missing, CanOverride(NewBlank(), xmlID))
 	}
 	for _, id := range []uint64{stamped, stamped | counterMask, blank} {
 		require.NotEqual(t, id, Advance(id))
