@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"drainless/internal/cli/localcluster"
 	"drainless/internal/testing/cluster"
 	"drainless/internal/testing/cluster/clustertest"
+	"drainless/internal/vmm/drivers"
 )
 
 const (
@@ -45,6 +47,7 @@ func TestScripts(t *testing.T) {
 			"capture":    captureVariable,
 			"waituntil":  waitUntilOutputMatches,
 			"signalnode": signalNode,
+			"killguests": killGuests,
 		},
 	})
 }
@@ -86,5 +89,19 @@ func signalNode(script *testscript.TestScript, _ bool, arguments []string) {
 	if index < 0 {
 		script.Fatalf("node %q is not running", arguments[1])
 	}
+	if commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", state.Nodes[index].PID)); err == nil {
+		if match := regexp.MustCompile("--runtime-directory=([^\x00]+)").FindSubmatch(commandLine); match != nil {
+			script.Setenv("RUNTIME_DIRECTORY", string(match[1]))
+		}
+	}
 	script.Check(syscall.Kill(state.Nodes[index].PID, unix.SignalNum("SIG"+arguments[0])))
+}
+
+// killGuests is "killguests", for the host of the latest signalnode.
+func killGuests(script *testscript.TestScript, _ bool, _ []string) {
+	directories, err := filepath.Glob(filepath.Join(script.Getenv("RUNTIME_DIRECTORY"), "copies", "*"))
+	script.Check(err)
+	for _, directory := range directories {
+		script.Check(drivers.New(drivers.Config{}).Destroy(directory))
+	}
 }
