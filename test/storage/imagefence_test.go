@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/rpc/vdisk"
+	"drainless/internal/store/client"
 	"drainless/internal/store/image"
 	"drainless/internal/store/pool"
 	"drainless/internal/testing/cluster"
@@ -85,7 +87,9 @@ func TestImagesAreCopiedUnderTheFence(t *testing.T) {
 	release.StoreState = exporter.ExportState()
 	_, err = cluster.Operator.ReleaseDisk(t.Context(), release)
 	require.NoError(t, err)
-	require.Equal(t, release.StoreState, requestGrant().MergedStoreState)
+	stored, _, err := client.ExtractConfigVersions(vdisk.ID(unused.Disk.Id), int(unused.Disk.SegmentCount), release.StoreState)
+	require.NoError(t, err)
+	require.Equal(t, stored, requestGrant().MergedStoreState)
 
 	// A VM's start waits for no operator, and fences it.
 	_, err = cluster.Operator.CreateVm(t.Context(), &apiv1.CreateVmRequest{Wait: true, Spec: &apiv1.VmSpec{
