@@ -5,7 +5,7 @@
 **Symptom.** A write waited on a full store. The guest trimmed 875 GiB of free space in 8,000 discards, and was rebooted. Its first read took 155 s, and the nodes grew from 95% to 97%. After 4,000 discards it took 1.4 s.
 
 **Cause.** The waiting write holds the watermark, so nothing bounds the unsettled writes above it. A collect had one reply with at most 4,096 zero ranges, and listed the others as data. The host read those in pieces of 1 MiB, and wrote a zero range for each.
-Beyond 131,072 ranges, the reply also covered the gaps between them. Scattered overwrites on a large full node would therefore have copied the settled data of the whole segment.
+The limit of its list of data had [a worse effect](scattered-trim-makes-recovery-copy-segment.md).
 
 **Fix.** The host collects in pages, by version, and joins ranges only where they touch. The same read now takes 0.3 s.
 The pages are of different instants. Each follows the fence, so it has every acknowledged write of its versions above its own watermark, and the host takes the highest watermark. It starts again if the member's seal has changed.
