@@ -248,6 +248,10 @@ func (m *chainModel) exportSnapshot(snapshot *modelSnapshot) {
 	} else {
 		require.NoFileExists(m.T, export.path)
 	}
+	// Its manifest may have a hidden name, so the manual asks for this before the files are moved.
+	if err != nil && m.exports[export.path] == export {
+		m.RunCommand(arguments...)
+	}
 }
 
 // checkOverlaySize allows the blocks that were written since the base, a table for each region that has ever had data, and the fixed clusters.

@@ -9,4 +9,4 @@ A fixed hidden name would need a lock against concurrent exports, and a lock on 
 
 **Cost.** One more sync of the directory. A copy of the two files after such a kill is still refused, and so is the pair by release 0.4.0.
 
-**Test.** `TestFilesStayTogetherIfOnlyTheFirstIsRenamed`. `TestRandomExportChainsRestoreTheirSnapshots` also kills exports at their first rename, but on tmpfs that rarely lands before the second.
+**Test.** `TestFilesStayTogetherIfOnlyTheFirstIsRenamed`. `TestRandomExportChainsRestoreTheirSnapshots` also kills exports at their first rename, which now and then lands before the second.
