@@ -98,6 +98,31 @@ func TestDisksOfACopyThatCannotBeAdoptedAreInUse(t *testing.T) {
 	}
 }
 
+func TestCommandsForTheGuestFailWhileItsCopyCannotBeAdopted(t *testing.T) {
+	c := newClusterWithSpareDisk(t)
+	createStoppedVM(c)
+	backup := c.TakeSnapshot()
+	c.DeleteKeepingDisks("old")
+	c.StopAndWait("vm")
+	coretest.MustCall(c, (*core.Core).AttachDisk, &apiv1.AttachDiskRequest{Name: "vm", DiskName: "old-0"})
+	c.StartVM("vm", "host-0")
+	c.RestoreEtcd(backup)
+	c.Sleep(time.Minute)
+	const remedy = "delete that VM and keep its disks"
+	coretest.RequireRefusal(c, createSnapshot, &apiv1.CreateSnapshotRequest{Name: "nightly", VmName: "vm"}, codes.Aborted, remedy)
+	coretest.MustCall(c, createSnapshot, &apiv1.CreateSnapshotRequest{Name: "one-disk", DiskName: "vm-0"})
+	for _, diskName := range []string{"vm-0", "old-0"} {
+		coretest.RequireRefusal(c, (*core.Core).UpdateDisk, &apiv1.UpdateDiskRequest{Name: diskName, MaxIops: new(uint64(100))}, codes.Aborted, remedy)
+	}
+
+	c.DeleteKeepingDisks("old")
+	c.WaitUntil("the VM has its disks", func() bool { return len(c.GetVM("vm").Spec.Disks) == 2 })
+	require.Equal(t, []string{"vm-0", "old-0"}, coretest.MustCall(c, createSnapshot, &apiv1.CreateSnapshotRequest{Name: "nightly", VmName: "vm"}).DiskNames)
+	for _, spec := range c.Hosts[0].GetAssignment(c.GetVM("vm").Spec.Id).Spec.Disks {
+		require.EqualValues(t, 100, spec.MaxIops, spec.Name)
+	}
+}
+
 func TestFailedMigrationKeepsTheRemedyOfACopyThatCannotBeAdopted(t *testing.T) {
 	c := newClusterWithSpareDisk(t)
 	createStoppedVM(c)

@@ -98,6 +98,9 @@ func checkSettingsApplied(c *Core, d *disk, sizeBytes uint64) (bool, error) {
 		}
 		return false, nil
 	}
+	if user := c.findUnadoptedUser(d.Id); user != nil {
+		return false, status.Errorf(codes.Aborted, "the guest that uses disk %q gets its settings once it is adopted: %s", d.Name, user.Reason)
+	}
 	v := d.vm
 	switch {
 	case v == nil || v.getDiskRevision() == 0:

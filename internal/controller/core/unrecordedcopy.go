@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -68,6 +69,25 @@ func (v *vm) hasUnrecordedCopy(h *host) bool {
 func (c *Core) listShownDisks(v *vm, h *host) []uint64 {
 	if shown := c.shownCopies[copyKey{v.Spec.Id, h}]; shown != nil && v.hasUnrecordedCopy(h) && shown.descriptionNumber == getDescriptionNumber(h.reports[v.Spec.Id]) {
 		return shown.diskIDs
+	}
+	return nil
+}
+
+// CheckRecordedDisks implements snapshots.Environment.
+func (e snapshotsEnvironment) CheckRecordedDisks(vmID uint64) error {
+	if v := e.c.vms[vmID]; v.hasUnrecordedCopy(e.c.getOwner(v)) {
+		return fmt.Errorf("VM %q may have other disks than its record: %s", v.Spec.Name, cmp.Or(v.Reason, "its host has yet to show them"))
+	}
+	return nil
+}
+
+// findUnadoptedUser returns the VM or placeholder whose shownCopy has the disk, or nil.
+func (c *Core) findUnadoptedUser(diskID uint64) *vm {
+	for _, vmID := range c.unknownVMsByDisk[diskID] {
+		v := cmp.Or(c.vms[vmID], c.unknownVMs[vmID])
+		if v != nil && slices.ContainsFunc(v.reporters, func(h *host) bool { return slices.Contains(c.listShownDisks(v, h), diskID) }) {
+			return v
+		}
 	}
 	return nil
 }

@@ -260,6 +260,9 @@ func (c *creation) startAttempt() error {
 	if link.GetSession() == 0 {
 		return fmt.Errorf("%s is disconnected", link.HostName)
 	}
+	if err := m.config.CheckRecordedDisks(vmID); err != nil && s.VmName != "" {
+		return err
+	}
 	m.assignCut(s)
 	c.calls = m.config.Dispatcher.NewSet(vmID, c)
 	c.call = c.calls.Ensure(calls.Key{Link: link})

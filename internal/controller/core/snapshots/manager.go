@@ -41,6 +41,8 @@ type Environment interface {
 	GetDisk(diskID uint64) *segments.Disk
 	// FindOwner returns the running VM of a disk and the link to its host, or a nil link.
 	FindOwner(diskID uint64) (vmID uint64, link *calls.Link)
+	// CheckRecordedDisks returns an error if the running VM with vmID may have other disks than its record.
+	CheckRecordedDisks(vmID uint64) error
 	// AddIncompleteDisk creates a disk with space for dataBytes.
 	AddIncompleteDisk(name string, sizeBytes, dataBytes uint64) (*segments.Disk, error)
 	// EndOverdueGrant ends the grant of an import or export that is no longer renewed.
