@@ -150,6 +150,9 @@ func (c invoker) Invoke(ctx context.Context, method string, request, response an
 			c.dropLeader(current) // Only a new connection can use a new certificate.
 			c.mutex.Unlock()
 		}
+		if err == nil {
+			addProblems(response)
+		}
 		wasAborted := status.Code(err) == codes.Canceled && current.ctx.Err() != nil
 		if ctx.Err() != nil || (status.Code(err) != codes.Unavailable && !wasAborted) {
 			return err
@@ -183,6 +186,20 @@ func addRequestID(request proto.Message) proto.Message {
 	request = proto.Clone(request)
 	request.ProtoReflect().Set(field, protoreflect.ValueOfUint64(NewRequestID()))
 	return request
+}
+
+// addProblems derives the fields that a leader of release 0.4.0 leaves empty, which would mean a success.
+func addProblems(response any) {
+	switch response := response.(type) {
+	case *apiv1.Drain:
+		response.Problems = response.ListProblems()
+	case *apiv1.Wave:
+		response.Problems, response.IsUnproven = response.ListProblems(), response.IsUnproven || response.Stage.GetProvenCount() == 0
+	case *apiv1.ListWavesResponse:
+		for _, wave := range response.Waves {
+			addProblems(wave)
+		}
+	}
 }
 
 func (c *Client) addPending(delta int) {

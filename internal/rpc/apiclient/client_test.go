@@ -72,6 +72,37 @@ func TestOnlyTheFirstLeaderReusesTheProbeConnection(t *testing.T) {
 	require.NotContains(t, service.probeAddresses, service.callAddresses[1])
 }
 
+// earlierLeaderService sets no problems, like release 0.4.0.
+type earlierLeaderService struct{ leaderService }
+
+func (*earlierLeaderService) GetWave(context.Context, *apiv1.GetWaveRequest) (*apiv1.Wave, error) {
+	return &apiv1.Wave{State: apiv1.WaveState_WAVE_STATE_ABORTED, Drain: &apiv1.Drain{}, Stage: &apiv1.WaveStage{}}, nil
+}
+
+func (s *earlierLeaderService) ListWaves(ctx context.Context, _ *apiv1.ListWavesRequest) (*apiv1.ListWavesResponse, error) {
+	wave, err := s.GetWave(ctx, nil)
+	return &apiv1.ListWavesResponse{Waves: []*apiv1.Wave{wave}}, err
+}
+
+func (*earlierLeaderService) GetDrain(context.Context, *apiv1.GetDrainRequest) (*apiv1.Drain, error) {
+	return &apiv1.Drain{}, nil
+}
+
+func TestResultsOfAnEarlierLeaderHaveTheirProblems(t *testing.T) {
+	client := connectToService(t, pkitest.NewAuthority(t), &earlierLeaderService{})
+	wave, err := client.GetWave(t.Context(), &apiv1.GetWaveRequest{})
+	require.NoError(t, err)
+	listed, err := client.ListWaves(t.Context(), &apiv1.ListWavesRequest{})
+	require.NoError(t, err)
+	for _, view := range append(listed.Waves, wave) {
+		require.Equal(t, []string{"the wave was aborted"}, view.Problems)
+		require.True(t, view.IsUnproven)
+	}
+	drain, err := client.GetDrain(t.Context(), &apiv1.GetDrainRequest{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"the drain has not ended"}, drain.Problems)
+}
+
 // followerService names a leader that never completes a handshake.
 type followerService struct {
 	apiv1.UnimplementedOperatorServiceServer

@@ -24,7 +24,7 @@ func (s *Scheduler) waitForFinalProof(w *Wave) bool {
 		return needsProof
 	}
 	patch.finalProofStart = cmp.Or(patch.finalProofStart, s.clock.Now())
-	timeout := time.Duration(patch.StallTimeoutNs + patch.NoticeTimeoutNs)
+	timeout := sumDurations(patch.StallTimeoutNs, patch.NoticeTimeoutNs)
 	hasTimedOut := s.clock.Now().Sub(patch.finalProofStart) >= timeout
 	if w.attempts.Len() > 0 && !hasTimedOut && (needsProof || patch.phases[hostDone].Len() == int(w.HostCount)) {
 		return true

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -155,6 +156,14 @@ func (s *Scheduler) beginNextStage(w *Wave) {
 	s.writes.Flush()
 }
 
+// sumDurations takes no negative value, and saturates instead of overflowing.
+func sumDurations(durationsNs ...int64) (sum time.Duration) {
+	for _, durationNs := range durationsNs {
+		sum += min(time.Duration(durationNs), math.MaxInt64-sum)
+	}
+	return sum
+}
+
 // checkProof times how long a patched host has run a migrated VM whose disks work.
 func (s *Scheduler) checkProof(member *Member) {
 	h := member.host
@@ -166,7 +175,7 @@ func (s *Scheduler) checkProof(member *Member) {
 		member.firstProofStart = time.Time{}
 	}
 	// One restart of the agent can cost a whole period.
-	timeout := time.Duration(2*member.wave.patch.HealthPeriodNs + member.wave.patch.StallTimeoutNs)
+	timeout := sumDurations(member.wave.patch.HealthPeriodNs, member.wave.patch.HealthPeriodNs, member.wave.patch.StallTimeoutNs)
 	switch {
 	case !hasWorkingVM || slices.ContainsFunc(h.vms, func(v *VM) bool { return v.isStallHandled }):
 		member.proofStart = time.Time{}

@@ -289,6 +289,16 @@ func TestSingleStageEndsOnlyAfterAVMHasProvenItsPatch(t *testing.T) {
 	}
 }
 
+func TestLargestStallTimeoutNeverExpires(t *testing.T) {
+	c := coretest.NewFilledCluster(t, 4)
+	policy := coretest.NewHookPolicy(2)
+	policy.FirstStageHostCount, policy.StallTimeoutNs = 2, math.MaxInt64
+	c.StartWave(policy, "host-0", "host-1")
+	wave := c.RebootClaimedHosts(time.Second, nil)
+	require.Empty(t, wave.Problems)
+	require.False(t, wave.IsUnproven)
+}
+
 // runSingleStage patches host-0, which has two VMs, and then the empty host-1. changeSampleVM
 // runs before the reboots, with the name of the only sample VM.
 func runSingleStage(t *testing.T, changeSampleVM func(c *coretest.Cluster, name string)) *apiv1.Wave {
