@@ -73,6 +73,7 @@ func (l *Ledger) RenewOperatorGrant(request *apiv1.RenewDiskGrantRequest) error 
 	}
 	l.renewalTime = l.config.Clock.Now()
 	if request.ImportDataBytes == nil {
+		l.disk.UpdateImport()
 		return nil
 	}
 	return l.BeginImport(*request.ImportDataBytes)

@@ -140,8 +140,42 @@ func (d *Disk) BeginImport(size ImportSize) error {
 	if d.importBytes != nil {
 		return nil
 	}
-	var stores []*Store
-	segmentBytes, liveBytes, addedBytes := map[*Store]int64{}, map[*Store]int64{}, map[*Store]int64{}
+	stores, addedBytes, liveBytes := d.measureImport(size)
+	for _, s := range stores {
+		// The stores report a replica's size only to within an eighth.
+		if addedBytes[s] > liveBytes[s]/8 && !s.hasSpace(addedBytes[s], newDiskShare) {
+			err := fmt.Errorf("up to %d more bytes of disk %q would fill store node %s above %.0f%%", addedBytes[s], d.Name, s.Name, 100*newDiskShare)
+			if d.segmentsWithCuts != 0 {
+				err = fmt.Errorf("%w; its snapshots keep its current data until they are deleted", err)
+			}
+			return err
+		}
+	}
+	d.ReserveImport(size)
+	return nil
+}
+
+// ReserveImport replaces any reservation of d, without BeginImport's check for space.
+func (d *Disk) ReserveImport(size ImportSize) {
+	d.EndImport()
+	_, d.importBytes, _ = d.measureImport(size)
+	d.importSize = size
+	for s, byteCount := range d.importBytes {
+		s.reservedBytes += byteCount
+	}
+}
+
+// UpdateImport replaces the reservation of a running import with what it has yet to add, since the stores count the rest as live.
+func (d *Disk) UpdateImport() {
+	if d.importBytes != nil {
+		d.ReserveImport(d.importSize)
+	}
+}
+
+// measureImport returns the store of each voter, what an import of size adds there, and the data that it replaces.
+func (d *Disk) measureImport(size ImportSize) (stores []*Store, addedBytes, liveBytes map[*Store]int64) {
+	segmentBytes := map[*Store]int64{}
+	addedBytes, liveBytes = map[*Store]int64{}, map[*Store]int64{}
 	replacedBytes, previous := map[*Store]int64{}, ImportSize{IndexBytes: min(d.ImportIndexBytes, size.IndexBytes)}
 	for index, g := range d.groups {
 		for _, r := range g.getVoters() {
@@ -156,20 +190,8 @@ func (d *Disk) BeginImport(size ImportSize) error {
 	}
 	for _, s := range stores {
 		addedBytes[s] = max(size.getShare(segmentBytes[s], d.SizeBytes)-liveBytes[s]-previous.getShare(replacedBytes[s], d.SizeBytes), 0)
-		// The stores report a replica's size only to within an eighth.
-		if addedBytes[s] > liveBytes[s]/8 && !s.hasSpace(addedBytes[s], newDiskShare) {
-			err := fmt.Errorf("up to %d more bytes of disk %q would fill store node %s above %.0f%%", addedBytes[s], d.Name, s.Name, 100*newDiskShare)
-			if d.segmentsWithCuts != 0 {
-				err = fmt.Errorf("%w; its snapshots keep its current data until they are deleted", err)
-			}
-			return err
-		}
 	}
-	d.importBytes, d.importSize = addedBytes, size
-	for s, byteCount := range addedBytes {
-		s.reservedBytes += byteCount
-	}
-	return nil
+	return stores, addedBytes, liveBytes
 }
 
 func (m *Manager) applySnapshotReport(report *nodepb.SnapshotReport) {

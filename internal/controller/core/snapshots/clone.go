@@ -38,9 +38,11 @@ type clone struct {
 	deadline, retryTime, saveTime time.Time
 	// waitStartTime is zero unless it waits for a copy slot.
 	waitStartTime time.Time
-	failureCount  int
-	problem       string
-	doneBytes     uint64
+	// isSpaceReserved is set from the start of a wait until that of the next copy.
+	isSpaceReserved bool
+	failureCount    int
+	problem         string
+	doneBytes       uint64
 }
 
 func (m *Manager) indexClone(value *record.DiskClone) {
@@ -165,7 +167,10 @@ func (m *Manager) reconcileClone(c *clone) {
 		if !m.hasCopySlot(c) {
 			start = m.beginWait
 		}
-		if err := start(c, d); err != nil {
+		if _, replicaCount := m.sumReports(c.SourceDiskId, c.source.CutId); replicaCount == 0 {
+			// A new leader would reserve no space for the copy.
+			m.failCloneAttempt(c, fmt.Errorf("the store nodes have not reported snapshot %q", c.source.Name))
+		} else if err := start(c, d); err != nil {
 			m.failCloneAttempt(c, err)
 		}
 	}
@@ -233,7 +238,10 @@ func (m *Manager) startCopy(c *clone, d *segments.Disk) error {
 	}
 	dataBytes := m.estimateDataBytes(c.source, c.getSourceDisk()) // BeginImport subtracts what has been copied.
 	// A clone writes no index for its holes, which the renewal would assume.
-	if err := d.BeginImport(segments.ImportSize{DataBytes: dataBytes}); err != nil {
+	if size := (segments.ImportSize{DataBytes: dataBytes}); c.isSpaceReserved {
+		c.isSpaceReserved = false
+		d.ReserveImport(size) // The grant has ended the reservation of the wait.
+	} else if err := d.BeginImport(size); err != nil {
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	if _, err := m.config.Grants.RenewDiskGrant(&apiv1.RenewDiskGrantRequest{DiskId: d.Id, GrantNumber: c.GrantNumber, ImportDataBytes: &dataBytes}); err != nil {
@@ -246,6 +254,9 @@ func (m *Manager) startCopy(c *clone, d *segments.Disk) error {
 }
 
 func (m *Manager) endClone(c *clone) {
+	if d := m.config.GetDisk(c.DiskId); d != nil {
+		d.EndImport()
+	}
 	m.endWait(c)
 	m.cancelTask(c.task)
 	c.task, c.source = nil, nil

@@ -103,20 +103,67 @@ func TestFailedCopyYieldsItsSlotAndDoesNotTimeOutInTheQueue(t *testing.T) {
 	require.Equal(t, names[:maxCopiesPerSource], listRunningClones(t, c, names[:maxCopiesPerSource]))
 }
 
-func TestQueuedCloneReservesItsSpace(t *testing.T) {
-	const dataBytes, fittingCount = 32 * coretest.Mebibyte, 8
-	c := newClusterWithSnapshot(t)
+const cloneDataBytes, fittingCloneCount = 32 * coretest.Mebibyte, 8
+
+// fillStoresWithClones starts as many clones as the store nodes have space for.
+func fillStoresWithClones(t *testing.T) (c *coretest.Cluster, names []string) {
+	c = newClusterWithSnapshot(t)
 	snapshots := []*nodepb.SnapshotSpace{{Id: coretest.ListRecords[*record.Snapshot](c)[0].CutId}}
 	for _, s := range c.Stores {
 		// New data may fill a node to 75%.
-		s.Health.CapacityBytes, s.Health.LiveBytes = (1+fittingCount)*dataBytes*4/3+coretest.Mebibyte, new(uint64(dataBytes))
-		s.Health.Snapshots = []*nodepb.SnapshotReport{{DiskId: c.GetDisk("vm-0").Id, Snapshots: snapshots, CurrentBytes: dataBytes}}
+		s.Health.CapacityBytes, s.Health.LiveBytes = (1+fittingCloneCount)*cloneDataBytes*4/3+coretest.Mebibyte, new(uint64(cloneDataBytes))
+		s.Health.Snapshots = []*nodepb.SnapshotReport{{DiskId: c.GetDisk("vm-0").Id, Snapshots: snapshots, CurrentBytes: cloneDataBytes}}
 	}
 	c.Sleep(2 * time.Second)
-	names := startClones(c, "daily", fittingCount)
+	return c, startClones(c, "daily", fittingCloneCount)
+}
+
+func TestQueuedCloneReservesItsSpace(t *testing.T) {
+	c, names := fillStoresWithClones(t)
 	request := &apiv1.CloneDiskRequest{Name: "clone", SourceDiskName: "vm-0", SnapshotName: "daily"}
 	_, err := coretest.Call(c, cloneDisk, request)
 	require.ErrorContains(t, err, "free space")
-	deleteClone(c, names[fittingCount-1])
+	deleteClone(c, names[fittingCloneCount-1])
 	coretest.MustCall(c, cloneDisk, request)
+}
+
+func TestQueuedCloneKeepsItsSpaceAndItsTurn(t *testing.T) {
+	c, names := fillStoresWithClones(t)
+	for _, s := range c.Stores {
+		s.Health.LiveBytes = new(uint64(3 * cloneDataBytes))
+	}
+	c.Sleep(2 * time.Second)
+	deleteClone(c, names[0])
+	c.Sleep(time.Second)
+	require.Equal(t, names[1:1+maxCopiesPerSource], listRunningClones(t, c, names[1:]))
+}
+
+func TestCopyWaitsForTheSizeOfItsSnapshot(t *testing.T) {
+	c := newClusterWithSnapshot(t)
+	cutID, diskID := coretest.ListRecords[*record.Snapshot](c)[0].CutId, c.GetDisk("vm-0").Id
+	reportCuts := func(cuts ...*nodepb.SnapshotSpace) {
+		for _, s := range c.Stores {
+			s.Health.Snapshots = []*nodepb.SnapshotReport{{DiskId: diskID, Snapshots: cuts}}
+		}
+		c.Sleep(5 * time.Second)
+	}
+	reportCuts() // A new leader has no report either.
+	names := startClones(c, "daily", 1)
+	require.Empty(t, listRunningClones(t, c, names))
+	reportCuts(&nodepb.SnapshotSpace{Id: cutID})
+	require.Equal(t, names, listRunningClones(t, c, names))
+}
+
+func TestCopiedDataIsNoLongerReserved(t *testing.T) {
+	c, names := fillStoresWithClones(t)
+	deleteClone(c, names[fittingCloneCount-1])
+	worker := waitForWorker(c)
+	for _, s := range c.Stores {
+		s.Health.LiveBytes = new(uint64(2 * cloneDataBytes))
+		s.SendHeartbeat(&nodepb.SegmentReport{DiskId: worker.Task.Disks[0].Disk.Id, ConfigurationVersion: 1, IsVoting: true, LiveBytes: cloneDataBytes})
+	}
+	c.Sleep(2 * time.Second)
+	worker.ReportTask(&nodepb.TaskReport{DoneBytes: cloneDataBytes})
+	c.Sleep(time.Second)
+	coretest.MustCall(c, cloneDisk, &apiv1.CloneDiskRequest{Name: "clone", SourceDiskName: "vm-0", SnapshotName: "daily"})
 }

@@ -57,20 +57,17 @@ func (m *Manager) beginWait(c *clone, d *segments.Disk) error {
 	if err := d.BeginImport(segments.ImportSize{DataBytes: m.estimateDataBytes(c.source, c.getSourceDisk())}); err != nil {
 		return err
 	}
-	c.waitStartTime, m.limiter.waiting = m.config.Clock.Now(), append(m.limiter.waiting, c)
+	c.waitStartTime, c.isSpaceReserved, m.limiter.waiting = m.config.Clock.Now(), true, append(m.limiter.waiting, c)
 	return nil
 }
 
-// endWait postpones the clone's deadline by the duration of the wait. It accepts a clone that does not wait.
+// endWait postpones the clone's deadline by the duration of the wait, and keeps its reservation. It accepts a clone that does not wait.
 func (m *Manager) endWait(c *clone) {
 	if !c.isWaiting() {
 		return
 	}
 	if !c.deadline.IsZero() {
 		c.deadline = c.deadline.Add(m.config.Clock.Now().Sub(c.waitStartTime))
-	}
-	if d := m.config.GetDisk(c.DiskId); d != nil {
-		d.EndImport() // The grant of an attempt has its own reservation.
 	}
 	c.waitStartTime = time.Time{}
 	m.limiter.waiting = slices.DeleteFunc(m.limiter.waiting, func(other *clone) bool { return other == c })
