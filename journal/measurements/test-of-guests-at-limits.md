@@ -10,7 +10,8 @@ The KVM guest is a small kernel whose checks run in ring 3, which is native spee
 | 17 sources to one destination on 800 Mbit/s, and back, with stand-ins and faults: 272 attempts | None hung or rolled back |
 | 49 migrations of Linux with 12 or 15 attached disks, BIOS and UEFI, while it removed and rescanned its PCI bridge or rebooted | Every disk right |
 | 25 power losses of a host or of all nodes in libvirt's saves, restores and migrations, also with pending requests | No older image ran. None was refused unless QEMU had loaded it or its save had not returned |
-| About 250 random commands on a domain, and 43 on a UEFI guest, with restores of the controller | No wrong read or second copy, but [rebooted hosts were refused](../bugs/libvirt/restore-refuses-rebooted-libvirt-host.md) |
+| About 420 random commands on a domain, 80 of them with UEFI, and 43 on a UEFI guest of QEMU, with restores of the controller | No wrong read or second copy, but [rebooted hosts were refused](../bugs/libvirt/restore-refuses-rebooted-libvirt-host.md), and so were [current images](../bugs/libvirt/restore-drops-reports-of-saved-images.md) |
+| Five migrations of a KVM guest with 255 vCPUs, of which one ran | Completed |
 | Guests that rewrite zero pages | [Refused or throttled without need](../bugs/qemu/zero-pages-understate-link.md) |
 | A slow copy beyond `--attempt-timeout` | [Cancelled](../bugs/agent/attempt-timeout-cancels-slow-precopy.md) |
 
@@ -18,5 +19,5 @@ The KVM guest is a small kernel whose checks run in ring 3, which is native spee
 - `--attempt-timeout` also cancels an overdue attempt after its 64th round. Converging QEMU guests took up to 61 rounds here, and up to 84 in an earlier test. A report that falls into those last rounds would cancel it. Not shown.
 - A guest of up to 16 MiB reports no progress unless it is throttled, so that timeout never spares it.
 - A channel that is reset in the pause can go unnoticed, and the guest then waits for all of `--max-pause`. Seen once.
-- In these runs the hosts shared a pid namespace and a runtime path, so a rebooted one was refused while another ran a domain. That ended one run. Separate machines cannot have it.
-- Not run: libvirt with three controllers or UEFI across a restore, 255 vCPUs, guests above 4.3 GiB, and a power loss that drops unsynced files.
+- A host's reports of saved images follow its Hello by a moment. A snapshot in that moment, after a restore, could still outdate an image. Not shown.
+- Not run: libvirt with three controllers, guests above 4.3 GiB, and a power loss that drops unsynced files.

@@ -41,6 +41,8 @@ type hostMirror struct {
 	// copies is keyed by VM id, and results by attempt id.
 	copies  map[uint64]*nodepb.CopyReport
 	results map[uint64]*apiv1.AttemptResult
+	// storedImages has, by VM id, the reports of saved images that follow each Hello of the host.
+	storedImages map[uint64]*nodepb.HostMessage
 }
 
 func wrapHostMessage(message *nodepb.HostMessage) *relay.Envelope {
@@ -73,6 +75,7 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 		}
 		m.description.ReleaseMark = mark
 		m.copies, m.results = map[uint64]*nodepb.CopyReport{}, map[uint64]*apiv1.AttemptResult{}
+		m.storedImages = nil
 		for _, report := range copies {
 			m.applyCopy(report)
 		}
@@ -99,9 +102,16 @@ func (m *hostMirror) apply(message *nodepb.HostMessage) (*relay.Envelope, error)
 		m.description.Libvirt = body.Libvirt
 	case *nodepb.HostMessage_Result:
 		m.results[body.Result.AttemptId] = body.Result
+	case *nodepb.HostMessage_DomainRequest:
+		if body.DomainRequest.GetRequestId() == 0 { // A hook repeats any other.
+			if m.storedImages == nil {
+				m.storedImages = map[uint64]*nodepb.HostMessage{}
+			}
+			m.storedImages[body.DomainRequest.GetVmId()] = message
+		}
 	}
-	if entryCount := len(m.copies) + len(m.results); entryCount > maxHostEntryCount {
-		return nil, status.Errorf(codes.ResourceExhausted, "the host reports %d copies and results, expected at most %d", entryCount, maxHostEntryCount)
+	if entryCount := len(m.copies) + len(m.results) + len(m.storedImages); entryCount > maxHostEntryCount {
+		return nil, status.Errorf(codes.ResourceExhausted, "the host reports %d copies, results and saved images, expected at most %d", entryCount, maxHostEntryCount)
 	}
 	return wrapHostMessage(message), nil
 }
@@ -144,6 +154,13 @@ func (m *hostMirror) buildHello() *relay.Envelope {
 	}
 	hello.Copies, hello.Results = slices.Collect(maps.Values(m.copies)), slices.Collect(maps.Values(m.results))
 	return wrapHostMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: hello}})
+}
+
+func (m *hostMirror) listReportsAfterHello() (reports []*relay.Envelope) {
+	for _, message := range m.storedImages {
+		reports = append(reports, wrapHostMessage(message))
+	}
+	return reports
 }
 
 func (m *hostMirror) unwrap(envelope *relay.Envelope) *nodepb.HostCommand {
@@ -208,6 +225,8 @@ func (m *storeMirror) buildHello() *relay.Envelope {
 	m.segments.addToHello(hello)
 	return wrapStoreMessage(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }
+
+func (*storeMirror) listReportsAfterHello() []*relay.Envelope { return nil }
 
 func (m *storeMirror) unwrap(envelope *relay.Envelope) *nodepb.StoreCommand {
 	command := envelope.GetStoreCommand()

@@ -36,6 +36,8 @@ type mirror[Message, Command any] interface {
 	getReplayBacklog() int
 	// buildHello returns a Hello with the current state.
 	buildHello() *relay.Envelope
+	// listReportsAfterHello returns the part of that state which a node sends in further messages.
+	listReportsAfterHello() []*relay.Envelope
 	// unwrap records a command, and returns what the node needs of it, or nil.
 	unwrap(envelope *relay.Envelope) *Command
 	buildHeartbeatAnswer(position *nodepb.LogPosition, revocationDigest uint64) *Command
@@ -129,6 +131,7 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	}
 	link := s.gateway.link.Load()
 	var hello, envelope *relay.Envelope
+	var reports []*relay.Envelope
 	var err error
 	if isHello {
 		s.mutex.Lock()
@@ -155,7 +158,7 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 	}
 	if !isHello {
 		if link != nil && link != s.link {
-			hello = s.mirror.buildHello()
+			hello, reports = s.mirror.buildHello(), s.mirror.listReportsAfterHello()
 		}
 		envelope, err = s.mirror.apply(message)
 	}
@@ -176,8 +179,11 @@ func (s *session[Message, Command]) relayMessage(message *Message) error {
 		link.send(s.addIdentity(hello))
 	}
 	if envelope != nil {
-		envelope.Session = s.id
-		link.send(envelope)
+		reports = append(reports, envelope)
+	}
+	for _, report := range reports {
+		report.Session = s.id
+		link.send(report)
 	}
 	return nil
 }

@@ -137,3 +137,27 @@ func TestQueueIsBoundedInBytes(t *testing.T) {
 		require.Zero(t, link.getBacklog())
 	})
 }
+
+func TestStoredImagesFollowEachReplayedHello(t *testing.T) {
+	g := New(Config{})
+	s := connectHost(t, g)
+	report := &nodepb.DomainRequest{VmId: 1, StoredImage: &nodepb.SavedImage{Id: 7, GrantNumber: 2}}
+	for _, request := range []*nodepb.DomainRequest{report, {VmId: 2, RequestId: 9}} {
+		require.NoError(t, s.relayMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_DomainRequest{DomainRequest: request}}))
+	}
+	connectLeader := func() *leaderLink {
+		link := newOpenLink(t)
+		g.link.Store(link)
+		require.NoError(t, s.relayMessage(heartbeat))
+		require.NotNil(t, (<-link.queue).GetHostMessage().GetHello())
+		return link
+	}
+	for range 2 {
+		link := connectLeader()
+		require.Len(t, link.queue, 1)
+		require.Same(t, report, (<-link.queue).GetHostMessage().GetDomainRequest())
+	}
+	// The host repeats its reports after a Hello of its own.
+	require.NoError(t, s.relayMessage(&nodepb.HostMessage{Body: &nodepb.HostMessage_Hello{Hello: &nodepb.HostHello{HandoffAddress: "host:1"}}}))
+	require.Empty(t, connectLeader().queue)
+}
