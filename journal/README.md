@@ -5,6 +5,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 ## bugs/agent
 
 - [A destination whose agent had restarted in pre-copy still blocked cold starts](bugs/agent/agent-restart-leaves-grant-unanswered.md)
+- [`--attempt-timeout` cancelled an advancing pre-copy at its first second without a chunk](bugs/agent/attempt-timeout-cancels-slow-precopy.md)
 - [A busy host starts a few attempts one by one](bugs/agent/attempts-start-late-on-a-busy-host.md)
 - [One VM's bulk writes cut all pre-copies of its host to about 20 MiB/s](bugs/agent/bulk-writer-starves-precopy.md)
 - [Cancelling a failed attempt ignored its retry](bugs/agent/cancel-ignores-open-retry.md)
@@ -50,6 +51,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A reboot stopped a VM that could not start again](bugs/agent/reboot-leaves-vm-stopped.md)
 - [A reboot left a VM lost on an upgraded agent with a low descriptor limit](bugs/agent/reboot-stops-vm-on-upgraded-full-agent.md)
 - [A reload hung every disk if the runtime directory was a link to a long path](bugs/agent/reload-behind-short-link-hangs-disks.md)
+- [A reload by a long bind mount of the runtime directory hung the disks](bugs/agent/reload-by-long-bind-mount-hangs-disks.md)
 - [A reload through a symbolic link hung every disk](bugs/agent/reload-by-other-path-hangs-disks.md)
 - [A reload that failed after its commit point left no agent](bugs/agent/reload-with-bad-setting-ends-both-agents.md)
 - [The leader killed a VM that a refused attempt had moved after all](bugs/agent/repeated-refused-attempt-kills-vm.md)
@@ -61,6 +63,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A second agent in another container made a VM run twice](bugs/agent/second-agent-in-container.md)
 - [Without ptrace, a SIGCONT before the kill of a frozen destination lost the VM](bugs/agent/sigcont-before-kill-without-ptrace.md)
 - [A SIGCONT before the kill of a frozen destination could lose the VM](bugs/agent/sigcont-before-kill.md)
+- [SIGHUP killed a daemon without a log line](bugs/agent/sighup-kills-daemons-silently.md)
 - [A slow store made a near destination seem too far away](bugs/agent/slow-echo-counts-as-round-trip.md)
 - [A stand-in that finished its shutdown under the next agent counted as lost](bugs/agent/stand-in-power-off-reported-as-lost.md)
 - [A running VM with a stopped disk verified no restarted replica](bugs/agent/stopped-device-blocks-migration.md)
@@ -120,13 +123,15 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A failed migration hid the remedy of a copy that cannot be adopted](bugs/controller/failed-migration-hides-adoption-remedy.md)
 - [A change of leader cancelled a start that followed a restore](bugs/controller/failover-cancels-start-after-restore.md)
 - [A change of leader dropped a stop that followed a restore](bugs/controller/failover-drops-stop-after-restore.md)
+- [After a restore, a fenced copy kept its disk's later user from being adopted](bugs/controller/fenced-owner-blocks-adoption.md)
 - [A placement was refused when a follower failed](bugs/controller/follower-failure-refuses-placement.md)
 - [A data directory of another cluster was said to have given-up records](bugs/controller/foreign-directory-is-called-given-up.md)
 - [Two foreign store nodes stop the API while the cluster's own have an earlier release](bugs/controller/foreign-stores-stop-the-api-during-upgrade.md)
 - [Two foreign store nodes stopped the API of intact records](bugs/controller/foreign-stores-stop-the-api.md)
 - [A restored controller trusted a voter that had forgotten its promise](bugs/controller/forgotten-promise-after-restore.md)
+- [After a restore, two former replicas showed a deleted snapshot as ready](bugs/controller/former-replicas-revive-deleted-snapshot.md)
 - [A gateway's queue to the leader had no bound in bytes](bugs/controller/gateway-queue-ignores-bytes.md)
-- [A controller that was given up is not refused if all start together](bugs/controller/given-up-controller-joins-without-leader.md)
+- [A controller that was given up was not refused if all start together](bugs/controller/given-up-controller-joins-without-leader.md)
 - [Idle connections stopped a controller's API](bugs/controller/idle-connections-stop-api.md)
 - [An invalid new certificate ended etcd's quorum](bugs/controller/invalid-certificate-ends-etcd-quorum.md)
 - [An unreachable controller kept its second term](bugs/controller/isolated-leader-keeps-second-term.md)
@@ -152,6 +157,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A controller that moved with its data never rejoined after 1,000 writes](bugs/controller/moved-controller-never-rejoins.md)
 - [One number that was not finite broke every JSON list of VMs](bugs/controller/nan-breaks-json-lists.md)
 - [A restart of every node hid a controller's rollback](bugs/controller/node-restart-hides-controller-rollback.md)
+- [Nodes used up a controller's descriptors, and etcd exited](bugs/controller/nodes-exhaust-descriptors.md)
 - [Nodes followed a controller that had lost its records](bugs/controller/nodes-follow-controller-with-lost-records.md)
 - [A rolled-back majority elected a leader just before the nodes connected](bugs/controller/nodes-miss-the-election-delay.md)
 - [An old leader ignored the options of a new command](bugs/controller/old-leader-accepts-new-options.md)
@@ -166,6 +172,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [After a power cut and a confirmation, the disks of lost VMs saturated the leader](bugs/controller/power-cut-and-confirmation-saturate-leader.md)
 - [A backup from before an upgrade turned off the holder check](bugs/controller/pre-upgrade-backup-skips-holder-check.md)
 - [A proxy in front of a dead host blocks its confirmation](bugs/controller/proxy-blocks-host-confirmation.md)
+- [A queued clone lost its reserved space, and failed](bugs/controller/queued-clone-loses-its-space.md)
 - [The wait for a silent controller ended at its first refused connection](bugs/controller/rebooted-machine-ends-election-delay.md)
 - [A renewed certificate never reached an external etcd](bugs/controller/renewal-misses-external-etcd.md)
 - [A leader that a restore had replaced booted a deleted VM on a reused disk](bugs/controller/replaced-leader-adopts-higher-term.md)
@@ -210,6 +217,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A restored tombstone killed a VM that earlier records had started again](bugs/controller/restored-tombstone-kills-running-vm.md)
 - [A restored VM booted on a disk that two store nodes had deleted](bugs/controller/restored-vm-boots-on-a-deleted-disk.md)
 - [The deletion of a restored UEFI VM deleted a disk that another VM used](bugs/controller/restored-vm-deletes-used-variables-disk.md)
+- [After a restore, the snapshot of a running VM lacked a disk](bugs/controller/restored-vm-snapshot-omits-disk.md)
 - [A controller that resumed from a pause let a rolled-back one vote](bugs/controller/resumed-controller-admits-rollback.md)
 - ["Safe to reboot" cost the quorum after a reduction of the controllers](bugs/controller/retired-controllers-still-vote.md)
 - [A backup of rolled-back records replaced the good one](bugs/controller/rolled-back-controller-overwrites-backup.md)
@@ -227,6 +235,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Without a leader, stalled disks raised no alert](bugs/controller/stalled-disks-raise-no-alert-without-leader.md)
 - [A stalled handshake delayed a starting controller](bugs/controller/stalled-handshake-delays-controller.md)
 - [Stalled TLS handshakes delayed a controller's new connections](bugs/controller/stalled-handshakes-delay-api.md)
+- [`vm start --host` accepted an unknown host for a running VM](bugs/controller/start-accepts-unknown-host.md)
 - [`vm start` beside a pending migration stored both requests](bugs/controller/start-beside-pending-move.md)
 - [After a restore, `vm start-lost` booted a deleted VM](bugs/controller/start-lost-boots-deleted-vm.md)
 - [A start made a pending stop succeed](bugs/controller/start-makes-pending-stop-succeed.md)
@@ -241,6 +250,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A superseded migration reported that the VM did not move](bugs/controller/superseded-move-reports-no-move.md)
 - [Full UEFI variable stores made every leader lose its term](bugs/controller/uefi-variables-stop-every-leader.md)
 - [A copy that had lost its second disk blocked a start](bugs/controller/unadoptable-copy-blocks-start.md)
+- [After a restore, `disk resize` hung, or succeeded without the guest](bugs/controller/unadopted-vm-ignores-disk-settings.md)
 - [Three fields of the records had no size limit](bugs/controller/unbounded-fields-stop-every-leader.md)
 - [An unfinished election under a joint configuration kept a VM from starting](bugs/controller/unfinished-election-blocks-survey.md)
 - [A guest's power-off was shown as stopped before a disk had its mark](bugs/controller/unmarked-power-off-shows-stopped.md)
@@ -265,10 +275,11 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An export of a half-imported disk replaced a good image](bugs/images/export-of-incomplete-disk-replaces-image.md)
 - [An image that changed during its import gave a corrupt disk](bugs/images/image-changed-during-import.md)
 - [An import returned before its third replicas had the data](bugs/images/import-returns-before-third-replica.md)
-- [An import that fits is refused](bugs/images/import-that-fits-is-refused.md)
+- [An import that fitted was refused](bugs/images/import-that-fits-is-refused.md)
 - [Two kinds of intact qcow2 files were refused as truncated](bugs/images/intact-qcow2-is-refused.md)
 - [An interrupted copy erased the mark of an incomplete disk](bugs/images/interrupted-copy-erases-incomplete-mark.md)
-- [A killed export leaves a hidden temporary file](bugs/images/killed-export-leaves-temporary-file.md)
+- [A killed export left a hidden temporary file](bugs/images/killed-export-leaves-temporary-file.md)
+- [A killed export could leave neither the old nor the new backup](bugs/images/killed-overwrite-separates-manifest.md)
 - [An overlay on a linked export could not be restored](bugs/images/linked-export-is-unrestorable.md)
 - [`qemu-img` could not read a long chain](bugs/images/long-chain-is-unreadable-by-qemu-img.md)
 - [One lost block made the export of a snapshot save nothing](bugs/images/lost-block-blocks-snapshot-export.md)
@@ -306,7 +317,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A failed move named neither the hook's refusal nor libvirt's error](bugs/libvirt/failed-move-hides-its-cause.md)
 - [A failed restore made the saved image unrestorable](bugs/libvirt/failed-restore-outdates-image.md)
 - [A domain with pages of 1 GiB got no request served](bugs/libvirt/gigabyte-pages-stop-disks.md)
-- [A guest that wrote to the video window lost its saved image](bugs/libvirt/guest-overwrites-stamp.md)
+- [A guest that used the video window lost its saved image, or its data there](bugs/libvirt/guest-overwrites-stamp.md)
 - [An image stayed current after its guest had run without a lease request](bugs/libvirt/image-outlasts-resume-without-lease.md)
 - [`libvirt import` copied the disks of a running domain](bugs/libvirt/import-accepts-running-domain.md)
 - [`libvirt import` dropped a disk's serial number and limits silently](bugs/libvirt/import-drops-serial-and-iotune.md)
@@ -315,6 +326,8 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A restart of libvirtd killed a domain whose stop waited for a frozen agent](bugs/libvirt/libvirtd-restart-under-frozen-agent-kills-domain.md)
 - [A crash of the agent before its reply to the hook outdated a saved image](bugs/libvirt/lost-reply-turns-restore-into-boot.md)
 - [A migration of a stopped guest crashed QEMU 11.1 after a restart of the agent](bugs/libvirt/migration-after-agent-restart-crashes-qemu.md)
+- [The monitor's `cont` before the handoff let the destination run older memory](bugs/libvirt/monitor-resume-before-handoff-loses-memory.md)
+- [A host with 0.4.0 refused an image that was saved just after a resume](bugs/libvirt/old-host-refuses-image-of-a-recent-resume.md)
 - [Twenty parallel migrations deadlocked with the agent](bugs/libvirt/parallel-migrations-starve-libvirtd.md)
 - [libvirt started a domain without drainless disks on a host that was reported safe](bugs/libvirt/plain-domain-starts-on-safe-host.md)
 - [A power loss in a boot outdated an image, although no guest had run](bugs/libvirt/power-loss-in-boot-outdates-image.md)
@@ -324,12 +337,15 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A relabeled older image ran if the agent was replaced while it was restored as paused](bugs/libvirt/relabeled-paused-image-outlasts-reload.md)
 - [The monitor could resume a released source whose guest had no started disk](bugs/libvirt/released-source-without-started-disk.md)
 - [A reload of the agent during a save crashed QEMU 11.1](bugs/libvirt/reload-during-save-crashes-qemu.md)
+- [After a restore of the controllers, the leader never heard of the hosts' saved images](bugs/libvirt/restore-drops-reports-of-saved-images.md)
+- [A restore of the controllers excluded each rebooted host that ran a domain](bugs/libvirt/restore-refuses-rebooted-libvirt-host.md)
 - [A confirmation of the records stranded every saved domain](bugs/libvirt/restore-strands-saved-domain.md)
 - [A restore of the controllers outdated an image after two snapshots](bugs/libvirt/restored-records-lack-snapshots-of-saved-domain.md)
 - [A resume without the lease ran a released source beside its destination](bugs/libvirt/resume-without-lease-runs-two-copies.md)
+- [After a failed migration, the switches sent a domain's frames to its destination](bugs/libvirt/rollback-leaves-switches-at-destination.md)
 - [The controller dropped the image of a domain whose arrival it had not recorded](bugs/libvirt/save-after-unreported-migration-is-refused.md)
 - [A restored guest was killed if it started a disk before libvirt had finished the restore](bugs/libvirt/save-during-driver-start-is-refused.md)
-- [A save crashes QEMU 11.1 while a paused domain's disk is disconnected (partly open)](bugs/libvirt/save-in-paused-reconnect.md)
+- [A save crashes QEMU 11.1 while a paused domain's disk is disconnected](bugs/libvirt/save-in-paused-reconnect.md)
 - [A save with the persistent XML could not be restored](bugs/libvirt/save-with-xml-drops-image-id.md)
 - [A snapshot of a suspended domain failed](bugs/libvirt/snapshot-of-suspended-domain-fails.md)
 - [An older image with the latest XML ran if its guest had just woken from a suspend](bugs/libvirt/suspended-older-image-runs-on-newer-disks.md)
@@ -345,9 +361,11 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A migrated guest was unreachable from its former host while that host's agent was down](bugs/network/moved-guest-unreachable-from-source-bridge.md)
 - [A network program that left a background process failed every start](bugs/network/network-program-with-child-fails.md)
 - [A rate limit on the tap silently turned forwarding off](bugs/network/own-qdisc-disables-forwarding.md)
+- [A partly broken source blamed a healthy destination](bugs/network/partly-broken-source-blames-destination.md)
 - [Two hosts with one bad patch verified each other](bugs/network/patched-hosts-verify-each-other.md)
 - [A rack without its uplink made healthy hosts `broken`](bugs/network/rack-fault-breaks-healthy-host.md)
 - [A reload ended a network program's `check`](bugs/network/reload-forgets-program-check.md)
+- [A wave passed a broken network if the other hosts were slow](bugs/network/slow-peers-hide-broken-network.md)
 - [Taps changed the address of a bridge without an uplink](bugs/network/taps-change-bridge-address.md)
 - [A guest moved to a `broken` host if the network had been `unverified`](bugs/network/unverified-destination-is-not-rechecked.md)
 - [A wave passed a host that could create no tap](bugs/network/wave-passes-host-without-taps.md)
@@ -414,6 +432,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A woken guest shut itself down](bugs/qemu/woken-guest-powers-off.md)
 - [The agent could suspend a guest that had just woken](bugs/qemu/woken-guest-suspended-again.md)
 - [A QEMU guest that rewrote zero pages was throttled, or sent hundreds of rounds](bugs/qemu/zero-pages-stall-qemu-precopy.md)
+- [A QEMU guest that rewrote zero pages was refused for a link that was not slow](bugs/qemu/zero-pages-understate-link.md)
 
 ## bugs/security
 
@@ -438,6 +457,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A revoked operator could confirm rolled-back records while no store node ran](bugs/security/revoked-operator-confirms-rolled-back-records.md)
 - [A revoked serial number excluded a host of the next CA](bugs/security/revoked-serial-excludes-host-of-new-ca.md)
 - [Many revocations by serial number made a restore undo later ones](bugs/security/serial-revocations-do-not-survive-restore.md)
+- [A controller that waited for etcd audited no call](bugs/security/starting-controller-audits-nothing.md)
 - [A cluster without a disk or VM kept its revocations from the nodes](bugs/security/unused-cluster-keeps-revocations-from-nodes.md)
 - [A confined VMM could read its agent's key](bugs/security/vmm-reads-node-key.md)
 
@@ -450,6 +470,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Links that are 80% used recover late from a scan, or a store node's restart or freeze](bugs/store/busy-links-recover-late.md)
 - [A node that had missed a discard and new writes filled up in its catch-up](bugs/store/catch-up-fills-node-before-discards.md)
 - [The periodic catch-up keeps a slow store node slow](bugs/store/catch-up-keeps-slow-node-slow.md)
+- [The choice among one segment's survivors discarded those of another](bugs/store/choice-of-survivors-applies-to-all-segments.md)
 - [A clone of a snapshot from before a discard filled the store](bugs/store/clone-of-trimmed-disk-fills-store.md)
 - [With closed records, `cluster status` reported no degraded segment](bugs/store/closed-status-reports-healthy-disks.md)
 - [A replaced voter was forgotten while it was a connected learner](bugs/store/connected-learner-forgets-former-voter.md)
@@ -473,6 +494,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A nearly full node admitted eight writes a second](bugs/store/full-node-admits-eight-writes-a-second.md)
 - [Full voters stored the writes of one peer without their data](bugs/store/full-nodes-adopt-refused-writes.md)
 - [A guest with full queues of large reads never migrated over a slower link](bugs/store/full-read-queues-never-migrate.md)
+- [A full store refused hot-plug for lack of a quorum](bugs/store/full-store-refuses-hot-plug.md)
 - [A full store stops the writes of every guest](bugs/store/full-store-stops-guests.md)
 - [After a power loss, full store nodes gave no replica away](bugs/store/full-unverified-replicas-serve-no-copy.md)
 - [Full voters were not replaced while a cold start waited for them](bugs/store/full-voters-are-never-replaced.md)
@@ -490,6 +512,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The merged positions that 0.2.0 left for a stopped disk counted as exact](bugs/store/k22-early-state-counts-as-exact.md)
 - [`store maintenance` released a voter just after an idle guest's host had lost its link to another](bugs/store/k43-maintenance-misses-idle-cut.md)
 - [After an orderly restart beside a dead voter, a disk waited for `store abandon`](bugs/store/k59-orderly-restart-waits-for-abandon.md)
+- [With one voter down, a backlog on the second filled the third](bugs/store/k63-reads-wait-beside-a-full-voter.md)
 - [After `store abandon`, the original directory returns and a read waits again](bugs/store/k66-returned-directory-renews-wait.md)
 - [A replica that had missed writes was reported healthy if the VM had migrated since](bugs/store/lagging-replica-is-healthy-after-migration.md)
 - [A replica that joins between a guest's end and its report gets no exact position](bugs/store/late-end-report-leaves-new-voter-unverified.md)
@@ -509,7 +532,6 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A rebuild waited for an old agent without saying so](bugs/store/old-agent-with-stopped-disk-blocks-rebuild.md)
 - [The wait for a former replica of release 1396873 named no remedy that worked](bugs/store/old-former-replica-blocks-removal.md)
 - [A stopped disk waited for one absent node after 64 restarts of another](bugs/store/old-stopped-disk-waits-for-one-node.md)
-- [Three faults of the store after a restore remain open](bugs/store/open-faults-after-a-restore.md)
 - [An accepted `disk import --overwrite` overwrote a part of the disk and then failed at 80%](bugs/store/overwrite-import-stops-at-bulk-limit.md)
 - [Unaligned zero ranges behind a waiting replay filled the store nodes](bugs/store/partial-zeroes-bypass-replay-bound.md)
 - [Positions lost by order or merge, and an interrupted import](bugs/store/positions-lost-by-order-or-merge.md)
@@ -518,6 +540,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A read waited for a dead node after read errors had ended](bugs/store/read-waits-for-dead-node-after-read-errors.md)
 - [A rebuild ended as healthy without most of its data](bugs/store/rebuild-ends-without-data.md)
 - [A rebuild onto a slow disk kept the whole difference in memory](bugs/store/rebuild-memory-is-unbounded.md)
+- [`disk recover` deleted the data of a survivor that had just begun to copy again](bugs/store/recover-deletes-retired-blocks.md)
 - [`disk recover` discarded a connected learner that had the latest writes](bugs/store/recover-discards-learner.md)
 - [`disk recover` does not return if its survivor notices lost index pages only during the copy](bugs/store/recover-waits-for-unnoticed-lost-chunk.md)
 - [A recovery filled full nodes and never ended](bugs/store/recovery-fills-full-nodes.md)
@@ -542,6 +565,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A start that found a lost commit and resumed a checkpoint let the next start reuse a live file](bugs/store/resumed-checkpoint-frees-live-file.md)
 - [A rolled-back node voted after one second](bugs/store/rolled-back-node-votes.md)
 - [A scan could leave a shared page without an owner](bugs/store/scan-skips-shared-page.md)
+- [A recovery after 135,000 scattered requests filled three nodes](bugs/store/scattered-trim-makes-recovery-copy-segment.md)
 - [A restart during the rebuild after a seal gap destroyed the only intact copy](bugs/store/seal-gap-loses-intact-copy.md)
 - [A peer's read error left a restarted replica unverified](bugs/store/segment-stays-below-three-voters.md)
 - [After a start with a truncated log file, the next start reused another file with live data](bugs/store/short-file-frees-live-file.md)
@@ -556,10 +580,12 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A start that was stopped before its guest ran made the disk's positions inexact](bugs/store/stopped-start-loses-exact-positions.md)
 - [`store remove` ignored disks without a record](bugs/store/store-remove-ignores-orphans.md)
 - [Transient read errors made a recovery overwrite intact blocks](bugs/store/transient-read-error-loses-blocks.md)
+- [A trim behind a waiting write made the next boot rewrite every trimmed MiB](bugs/store/trim-of-full-store-blocks-recovery.md)
 - [Two damaged pages discarded an acknowledged commit](bugs/store/two-damaged-pages-lose-write.md)
-- [An unknown snapshot keeps its disk degraded](bugs/store/unknown-snapshot-keeps-disk-degraded.md)
+- [An unknown snapshot kept its disk degraded](bugs/store/unknown-snapshot-keeps-disk-degraded.md)
 - [A move onto a node that accepted no connection never ended](bugs/store/unreachable-learner-is-never-abandoned.md)
 - [A replica that nothing could reach counted as healthy](bugs/store/unreachable-replica-is-healthy.md)
+- [Index pages that failed at the first start skipped the repair of a 0.4.0 log](bugs/store/unreadable-index-skips-upgrade-repair.md)
 - [An unreadable parity page kept a node from starting](bugs/store/unreadable-parity-page-blocks-start.md)
 - [A disk that was never used was not rebuilt while any host was disconnected](bugs/store/unused-disk-waits-for-any-host.md)
 - [Useless hedges fill a host's busy link in a burst](bugs/store/useless-hedges-fill-busy-link.md)
@@ -603,12 +629,14 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`host drain` called an occupied host safe](bugs/waves/drain-reports-occupied-host-safe.md)
 - [A drain waited for a machine that could never be safe](bugs/waves/drain-waits-for-impossible-quorum.md)
 - [Two draining machines of one quorum were safe at once](bugs/waves/draining-hosts-both-safe.md)
+- [During the upgrade, a failed wave had no `problems`](bugs/waves/earlier-leader-hides-problems.md)
 - [A new VM took a wave's reserved memory](bugs/waves/failover-frees-reservation.md)
 - [A failover hid a lost VM from its wave](bugs/waves/failover-hides-lost-vm.md)
 - [A failover made a healthy patched host a suspect](bugs/waves/failover-makes-healthy-host-suspect.md)
 - [A failover to an earlier release dropped a wave's guards](bugs/waves/failover-to-old-leader-drops-wave-guards.md)
-- [`host confirm-down` accepts a host whose agent is silent (fixed for a frozen one)](bugs/waves/frozen-host-is-confirmed-down.md)
+- [`host confirm-down` accepts a host whose agent is silent (fixed unless it is isolated)](bugs/waves/frozen-host-is-confirmed-down.md)
 - [A group's budget overflowed the leader's stack](bugs/waves/group-budget-overflows-leader-stack.md)
+- [A VM that grew during a patch failed its former host](bugs/waves/grown-vm-fails-former-host.md)
 - [A halted wave finished by itself, and exited with 0](bugs/waves/halted-wave-exits-with-zero.md)
 - [The patch timeout killed a hook of a paused wave that had also halted](bugs/waves/halted-wave-kills-hook.md)
 - [No command ended the held copy of a deleted VM](bugs/waves/held-copy-of-deleted-vm-blocks-drain.md)
@@ -622,6 +650,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A confirmation of restored records forgot a running patch](bugs/waves/k10-confirmation-forgets-patch.md)
 - [A wave over one host had no proof, and did not say so](bugs/waves/k45-wave-succeeds-without-proof.md)
 - [`host confirm-down` accepted a host that still wrote to the store](bugs/waves/k9-confirm-down-of-running-host.md)
+- [The largest `--stall-timeout` made a healthy host a suspect](bugs/waves/largest-stall-timeout-halts-wave.md)
 - [A crash during a hook counted as its reboot](bugs/waves/late-reboot-after-crash.md)
 - [A reboot during a hook counted if the leader learned of it late](bugs/waves/late-reboot-flag-defeated.md)
 - [A second wave forgot the open patch of an aborted one](bugs/waves/later-wave-forgets-open-patch.md)
@@ -639,12 +668,14 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The patch timeout killed a hook of a paused wave](bugs/waves/paused-wave-kills-hook.md)
 - [A deleted VM emptied a host's probe](bugs/waves/probe-skipped-for-deleted-vm.md)
 - [Two cordoned machines of one quorum were safe at once](bugs/waves/queued-hosts-both-safe.md)
+- [A wave exited with 0 although its patch had crashed a host](bugs/waves/quick-crash-of-empty-host-is-missed.md)
 - [`vm reboot` stopped a VM that no host could start](bugs/waves/reboot-is-not-refused-without-host.md)
 - [`vm reboot` during a wave lost the VM](bugs/waves/rebooted-vm-loses-reservation.md)
 - [`disk recover` put a quorum on nodes that were safe to stop](bugs/waves/recovery-uses-released-machines.md)
 - [A reinstalled machine had no quorum check](bugs/waves/reinstalled-machine-defeats-quorum-check.md)
 - [A host with large labels was refused during its hook](bugs/waves/release-mark-exceeds-hello-limit.md)
 - [A wave waited for good for the proof of a removed host](bugs/waves/removed-host-blocks-wave.md)
+- [A store node with the name of a removed host could not be in a wave](bugs/waves/removed-host-hides-store-node.md)
 - [A machine took VMs during its patch, under a reused name or after the removal of its own](bugs/waves/removed-name-ends-patch-guard.md)
 - [A machine that was renamed during its hook could be uncordoned, or get a second hook](bugs/waves/renamed-machine-is-uncordoned-during-hook.md)
 - [A machine that was renamed during its hook no longer counted as released](bugs/waves/renamed-machine-loses-release.md)
@@ -659,6 +690,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [After a restore, a reboot during a hook allowed VMs or a second hook](bugs/waves/restored-mark-ends-at-first-reboot.md)
 - [A store node with a permit was called "in maintenance"](bugs/waves/restored-store-permit-is-hidden.md)
 - [A restored wave listed an occupied host as safe](bugs/waves/restored-wave-lists-occupied-host-safe.md)
+- [A resumed wave waited an hour for a stalled attempt](bugs/waves/resumed-wave-waits-for-stalled-attempt.md)
 - [A wave waited for a controller that had been removed](bugs/waves/retired-controller-fails-wave.md)
 - [A retried wave exited with 1 and tried no proof](bugs/waves/retried-wave-skips-final-proof.md)
 - [A retry deadlocked a wave over shared machines](bugs/waves/retry-fails-healthy-host.md)
@@ -670,6 +702,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A machine with two agents was reported safe](bugs/waves/second-agent-leaves-machine-safe.md)
 - [A second hook started before the first hook's reboot](bugs/waves/second-hook-before-reboot.md)
 - [A hook held up other hosts with the same machine id](bugs/waves/shared-machine-id-blocks-other-hosts.md)
+- [A stage that had shrunk did not halt its wave](bugs/waves/shrunk-stage-does-not-halt.md)
 - [A wave of one stage skipped its canary if the sample VM was migrating or stopped](bugs/waves/single-stage-skips-canary.md)
 - [A wave of one stage succeeded although no VM had run on its patch](bugs/waves/single-stage-succeeds-untested.md)
 - [A wave over a store node kept an upgrade from ending](bugs/waves/store-wave-leaves-phantom-host.md)
@@ -772,6 +805,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Reconnecting to overloaded controllers](decisions/reconnect-backoff.md)
 - [Saving a record on an exhausted host](decisions/record-space.md)
 - [Zero ranges and lost blocks in a recovery](decisions/recovery-rewrites.md)
+- [Limits of guests and of libvirt that 0.5.0 keeps](decisions/remaining-guest-and-libvirt-limits.md)
 - [Repair on a 30 TB node](decisions/repair-at-scale.md)
 - [Resending carried writes, or asking which have landed](decisions/replay-or-ask.md)
 - [The controller's side of changing a segment's members](decisions/replica-groups.md)
@@ -855,6 +889,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Measuring a migration's I/O stall in production](measurements/io-stall.md)
 - [The guest's gap under libvirt](measurements/libvirt-gap.md)
 - [Checks that were loosened for busy machines](measurements/loosened-checks.md)
+- [The one report of lost writes in a guest, and 3 of 39 migrations](measurements/lost-writes-in-a-guest.md)
 - [The goals for overload, and what stands in the way](measurements/overload-goals.md)
 - [The promise audit](measurements/promise-audit.md)
 - [Published figures: the fleet benchmark and 45,000 handoffs](measurements/published-fleet.md)
@@ -868,10 +903,15 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Measuring real guests from outside](measurements/real-guest-benchmark.md)
 - [Two leads on missing store positions](measurements/refuted-leads-on-store-positions.md)
 - [The regression scripts, the audits and the long simulation](measurements/regression-scripts.md)
+- [Promises that the documents of 0.4.0 had dropped or weakened](measurements/restored-promises.md)
 - [Runs on separate machines](measurements/separate-machines.md)
+- [Health and permits in the simulation's random runs](measurements/simulation-of-health-and-permits.md)
 - [A test of the fixes to the agent, exports and revocations](measurements/test-of-agent-and-tools-fixes.md)
+- [A test of the core at its limits](measurements/test-of-core-at-limits.md)
 - [A test of the controller's changes for large fleets](measurements/test-of-fleet-fixes.md)
+- [A test of QEMU and libvirt guests at their limits](measurements/test-of-guests-at-limits.md)
 - [A test of the fixes to libvirt domains and saved images](measurements/test-of-libvirt-fixes.md)
+- [A test of the operator's tools at their limits](measurements/test-of-operations-at-limits.md)
 - [Test of the overload fixes](measurements/test-of-overload-fixes.md)
 - [A test of the fixes to pauses, clones, zero runs and the start of attempts](measurements/test-of-pause-fixes.md)
 - [Test of the restart fixes](measurements/test-of-restart-fixes.md)
