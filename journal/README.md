@@ -174,6 +174,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A proxy in front of a dead host blocks its confirmation](bugs/controller/proxy-blocks-host-confirmation.md)
 - [A queued clone lost its reserved space, and failed](bugs/controller/queued-clone-loses-its-space.md)
 - [The wait for a silent controller ended at its first refused connection](bugs/controller/rebooted-machine-ends-election-delay.md)
+- [The reconnects after a controller's restart deposed a working leader](bugs/controller/reconnects-depose-leader.md)
 - [A renewed certificate never reached an external etcd](bugs/controller/renewal-misses-external-etcd.md)
 - [A leader that a restore had replaced booted a deleted VM on a reused disk](bugs/controller/replaced-leader-adopts-higher-term.md)
 - [After a restore, a VM whose only disk had been replaced ran twice](bugs/controller/replaced-only-disk-runs-vm-twice.md)

@@ -13,7 +13,7 @@ Each bug's entry has its own cost. These are the ones that a user can notice. Ex
 | [Bounded work of the leader](../decisions/bounded-leader-work.md) | A limit of 4,200,000 snapshots. Waiting VMs and disks are polled later in a large fleet, and `HELD` lags. |
 | Reboot permits that outlast a restore | One round trip before a host is safe, and one more write per change of a permit. |
 | Proof of every patch | One migration and one health period more for a wave over one host. |
-| Evidence for a replica's health | `store maintenance` waits up to 14 s, and a move of an idle guest's replica up to 10 s. |
+| Evidence for a replica's health | Each permit for a store node waits up to 6 s, and at worst 22, and a move of an idle guest's replica up to 10 s. |
 | The repair of short logs | A store node's first start reads its whole index. |
 | `host confirm-down` asks the store and the agent | Up to 7.5 s beside a silent connection, and 1.5 s more for a host without power. |
 | The stop record's marker on tmpfs | Beside a dead machine, a controller's reboot needs an operator, as in 0.4.0. |
@@ -23,8 +23,13 @@ Each bug's entry has its own cost. These are the ones that a user can notice. Ex
 | Paged zero runs | A read in a chunk with 16 or more discards may need an index page. |
 | [Followers keep the indexes](../decisions/follower-indexes.md) | A follower needs nearly the leader's memory. |
 | A leader outlasts a stall of etcd | A failover takes one more read, and 1.5 s more if etcd has no leader then. |
+| [A slow leader keeps its term](../bugs/controller/reconnects-depose-leader.md) | A leader that runs but cannot reach etcd is replaced after 4.5 s instead of 1.5. |
+| [No crash in a save](../bugs/libvirt/save-in-paused-reconnect.md) | Libvirt hosts with QEMU 11.1, the only version that is tested there, need `--allow-unsafe-vmms`. |
+| Drains wait for the networks' verdicts | About 1.5 s at the end of a drain of VMs with NICs |
+| `host confirm-down` finds guests without an agent | One idle launcher per ended agent whose guests still run, and UDP from the controllers |
+| Ejected disks stay out | Two QMP commands in the pause of a VM with a hot-plugged disk, and one failed attempt after an ejection |
 
-The new formats are `controller_records` 5, `handoff_protocol` 4, `store_log` 6 and `store_metadata` 5.
+The new formats are `controller_records` 5, `grant` 4, `handoff_protocol` 4, `store_log` 6 and `store_metadata` 5.
 
 ## Healthy waves
 

@@ -1,7 +1,20 @@
 # Does a large fleet's leader keep its term in an outage?
 
-**At 40,000 hosts this is shown only for the core alone, and not for a power cut.** [Those steps](../decisions/bounded-leader-work.md#steps) are short.
-The runs below had real controllers and simulated nodes, on a machine that others used at the same time. Each is one run of `fleetbench`.
+**At 40,000 hosts this is shown for a backup and a rolling restart, and not for a power cut.** [The core's steps](../decisions/bounded-leader-work.md#steps) are short.
+All runs of `fleetbench` had five real controllers and simulated nodes on one machine with 32 vCPUs.
+
+## With little or no other load
+
+| Step at 40,000 hosts | Result |
+|---|---|
+| `backup`, one run at 760d18aa | No term ended in 52 s. The slowest answer took 480 ms. |
+| `upgrade`, the same run | Two controllers [ran out of descriptors](../bugs/controller/nodes-exhaust-descriptors.md). |
+| `upgrade`, three runs on an idle machine | [No term ended](../bugs/controller/reconnects-depose-leader.md), except those of restarted leaders. The slowest answers took 0.4, 4.9 and 1.5 s. |
+| `dead-stores`, one run | No term ended in the two minutes until 30,523 of 5,002,599 segments were rebuilt. The simulator then could not bring the nodes back, which was its own bug, and the run was stopped. |
+
+## On a starved machine
+
+Others used the machine at the same time. Each row is one run, before the two fixes above.
 
 | Hosts | CPUs, and the machine's load average | Result |
 |---|---|---|
@@ -17,6 +30,5 @@ The runs below had real controllers and simulated nodes, on a machine that other
 
 **CPU time, in the third run.** The machine was under 1% idle. Over 10 s, each controller's threads ran for 18 to 25 s and waited for a CPU for 33 to 55 s.
 A trace of one controller had about 3,000 runnable goroutines on average, many of them the writers of streams. The renewal of a term and Raft's heartbeats wait in the same queue, so a controller that lacks CPU time loses its term.
-Whether 40,000 hosts lose a term on an idle machine is not known. The run for that is `-steps backup,upgrade,dead-stores,power-cut`.
 
 **Memory after a power cut.** Each unverified segment has a group of its own. At 3,000 hosts the leader grew from 0.9 to 2.1 GiB, and etcd's file from 162 to 567 MiB. In proportion, 40,000 hosts would add 16 GiB to the leader, and need 7.4 GiB in etcd.
