@@ -122,7 +122,7 @@ func (a *agent) rebuildVM(ctx context.Context, held *heldCopy) error {
 	// The new record needs these blocks if the runtime directory is full.
 	_ = os.Truncate(damagedPath, 0) // restoreRecord reports any lack of space.
 	if err := a.restoreRecord(record, held.grantNumbers); err != nil {
-		if _, statErr := os.Lstat(damagedPath); statErr != nil { // The new record has taken its file.
+		if _, statErr := os.Lstat(damagedPath); statErr != nil { // The new record has superseded the mark.
 			err = errors.Join(err, a.markRecordDamaged(held.vmID))
 		}
 		return err

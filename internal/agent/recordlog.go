@@ -100,8 +100,9 @@ func (l *recordLog) resize(record *handoff.Record, sizeBytes int) error {
 		return errors.Join(err, first.Close())
 	}
 	if l.isRebuilding {
-		// A rebuilt record supersedes the mark of its damage, whose inode may be the only one left.
-		_ = os.Rename(l.path+damagedSuffix, l.getSparePath()) // The mark then keeps the VM refused.
+		// A rebuilt record supersedes the mark of its damage, whose inode may be the only one left
+		// for the spare file. The mark itself is not reused, because it may be no usable file.
+		_ = os.Remove(l.path + damagedSuffix) // The mark then keeps the VM refused.
 	}
 	l.record, l.usedBytes = record, len(entry)
 	second, err := mappedfile.Map(l.getSparePath(), sizeBytes)
