@@ -8,7 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const temporaryPrefix = ".drainless-"
+const (
+	temporaryPrefix = ".drainless-"
+	// descriptorDirectory is the only way for an unprivileged process to link an unnamed file. A chroot may lack it.
+	descriptorDirectory = "/proc/self/fd/"
+)
 
 // pendingFile is a file of mode 0600 in the directory of the path that it is to replace.
 type pendingFile struct {
@@ -18,6 +22,9 @@ type pendingFile struct {
 }
 
 func createPendingFile(path string) (*pendingFile, error) {
+	if _, err := os.Stat(descriptorDirectory); err != nil {
+		return createNamedFile(path)
+	}
 	descriptor, err := unix.Open(getDirectory(path), unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
 	if errors.Is(err, unix.EOPNOTSUPP) { // NFS has no unnamed files.
 		return createNamedFile(path)
@@ -35,17 +42,21 @@ func createNamedFile(path string) (*pendingFile, error) {
 	return &pendingFile{File: file, temporaryPath: file.Name()}, nil
 }
 
-// moveTo gives the file another temporary name, and closes it.
+// moveTo gives the synced file another temporary name, and closes it.
 func (p *pendingFile) moveTo(temporaryPath string) error {
 	if p.temporaryPath != "" {
 		if err := os.Rename(p.temporaryPath, temporaryPath); err != nil {
 			return err
 		}
-	} else if err := unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", p.Fd()), unix.AT_FDCWD, temporaryPath, unix.AT_SYMLINK_FOLLOW); err != nil {
+		p.temporaryPath = temporaryPath
+		return p.Close()
+	}
+	if err := unix.Linkat(unix.AT_FDCWD, fmt.Sprint(descriptorDirectory, p.Fd()), unix.AT_FDCWD, temporaryPath, unix.AT_SYMLINK_FOLLOW); err != nil {
 		return &os.PathError{Op: "link", Path: p.Name(), Err: err}
 	}
 	p.temporaryPath = temporaryPath
-	return p.Close()
+	// The earlier sync has saved a link count of zero, and a sync of the directory need not replace that.
+	return errors.Join(p.Sync(), p.Close())
 }
 
 func (p *pendingFile) discard() {
