@@ -934,7 +934,7 @@ type RevokeCertificatesRequest struct {
 	// Hexadecimal. Empty revokes every certificate of this role and name that was issued until now.
 	SerialNumber string `protobuf:"bytes,3,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
 	// Accepts the name of a host or store node that the cluster does not have, a node's name with another role,
-	// and an unknown operator or viewer whose name resembles a known one.
+	// and an unknown operator, viewer or serial number that resembles a known one.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

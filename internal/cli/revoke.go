@@ -12,7 +12,7 @@ import (
 func newPKIRevokeCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("revoke ROLE NAME", "Make every node refuse the certificates that a host, store, operator or viewer has had until now")
 	serialNumber := command.Flags().String("serial", "", "revoke only the certificate with this hexadecimal serial number, as in the audit log, whatever its role and name")
-	isForced := command.Flags().Bool("force", false, "accept a host or store node that the cluster does not have, or a name that resembles that of another node or user")
+	isForced := command.Flags().Bool("force", false, "accept a host or store node that the cluster does not have, or a name or serial number that resembles another one")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		identity, err := parseIdentity(arguments)
 		if err != nil {

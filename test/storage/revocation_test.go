@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"crypto/tls"
 	"errors"
 	"os"
 	"path/filepath"
@@ -79,9 +80,14 @@ func TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore(t *testing.T)
 		require.Error(t, err)
 		require.Contains(t, output, expectedError)
 	}
+	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, "node.crt"), filepath.Join(directory, "node.key"))
+	require.NoError(t, err)
+	serialNumber := pki.GetCertificateID(pair.Leaf).SerialNumber
+	c.requireFailure("but "+serialNumber+" has", "pki", "revoke", "operator", "alice", "--serial="+serialNumber[:20])
+	c.RunCommand("pki", "revoke", "operator", "alice", "--serial="+serialNumber[:20], "--force")
 	c.RunCommand("pki", "revoke", "store", "absent", "--force")
 	c.RunCommand("pki", "revoke", "operator", "alice", "--serial=1")
-	_, err := c.tryCommandAs(directory, "disk", "list")
+	_, err = c.tryCommandAs(directory, "disk", "list")
 	require.NoError(t, err, "another certificate was revoked")
 	restore := c.backUpController()
 

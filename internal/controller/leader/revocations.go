@@ -93,6 +93,9 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 	if err != nil {
 		return nil, apicall.NewInvalidError("%v", err)
 	}
+	if similar, isFound := s.Credentials.GetRevocations().FindSimilarSerialNumber(serialNumber); isFound && !request.Force {
+		return nil, status.Errorf(codes.NotFound, "serial number %s has not connected to this controller, but %s has; nothing was revoked; use --force if a certificate has exactly this number", serialNumber, similar)
+	}
 	caller, _ := transport.GetPeer(ctx) // The server has authenticated it.
 	authorityIDs := s.Credentials.ListAuthorityIDs()
 	response, err := serveCall(ctx, s, request, callOptions{}, func(c *core.Core, _ *apiv1.RevokeCertificatesRequest) (*apiv1.RevokeCertificatesResponse, error) {

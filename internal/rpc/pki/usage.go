@@ -12,6 +12,10 @@ const (
 	// maxSharedCountPerRole bounds the tokens for certificates that are still in the future, which all are if this machine's clock is behind.
 	maxSharedCountPerRole = 256
 	maxUserCount          = 10_000
+	maxSerialNumberCount  = 100_000
+	// Serial numbers with minRandomDigitCount hexadecimal digits resemble each other only by a typing error,
+	// except in the last counterDigitCount, which a CA may increment. No two share minPartDigitCount by chance.
+	minRandomDigitCount, counterDigitCount, minPartDigitCount = 24, 6, 12
 )
 
 // certificateUsage is what a controller knows of the certificates in use, for a later revocation. Its keys are normalized.
@@ -24,6 +28,8 @@ type certificateUsage struct {
 	sharedTimes map[Role][]int64
 	// users has the operators and viewers that this process has accepted.
 	users map[Identity]bool
+	// serialNumbers has those that this process has accepted with at least minRandomDigitCount digits.
+	serialNumbers map[string]bool
 }
 
 // RecordUsage makes the list remember the certificates that it accepts. Each future one
@@ -31,7 +37,7 @@ type certificateUsage struct {
 func (l *RevocationList) RecordUsage(sign vdisk.Signer) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.usage.sign, l.usage.sharedTimes, l.usage.users = sign, map[Role][]int64{}, map[Identity]bool{}
+	l.usage.sign, l.usage.sharedTimes, l.usage.users, l.usage.serialNumbers = sign, map[Role][]int64{}, map[Identity]bool{}, map[string]bool{}
 }
 
 func (u *certificateUsage) addFutureCertificate(identity Identity, certificate CertificateID) (isNew bool) {
@@ -52,6 +58,9 @@ func (u *certificateUsage) addUse(identity Identity, certificate CertificateID, 
 	}
 	if identity.Role.IsRevokedInAnyCase() && len(u.users) < maxUserCount {
 		u.users[identity] = true
+	}
+	if len(certificate.SerialNumber) >= minRandomDigitCount && len(u.serialNumbers) < maxSerialNumberCount {
+		u.serialNumbers[certificate.SerialNumber] = true
 	}
 	if certificate.NotBeforeUnix <= nowUnix || !u.addFutureCertificate(identity, certificate) {
 		return false
@@ -99,15 +108,41 @@ func (l *RevocationList) FindSimilarUser(user Identity) (similar Identity, isFou
 	return similar, isFound
 }
 
-// differsByOneEdit accepts one inserted, deleted or replaced byte, and two swapped ones.
-// A difference in digits alone does not count, since numbered names are no typing errors of each other.
+// FindSimilarSerialNumber returns an accepted one of which serialNumber is a truncated or mistyped copy. It finds none if serialNumber is known itself.
+func (l *RevocationList) FindSimilarSerialNumber(serialNumber string) (similar string, isFound bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(serialNumber) < minPartDigitCount || l.usage.serialNumbers[serialNumber] || l.serialNumbers[serialNumber] != nil {
+		return "", false
+	}
+	for other := range l.usage.serialNumbers {
+		if len(other) == len(serialNumber) && strings.HasPrefix(serialNumber, other[:len(other)-counterDigitCount]) {
+			continue
+		}
+		if strings.HasPrefix(other, serialNumber) || strings.HasSuffix(other, serialNumber) || isOneEdit(trimCommonEnds(other, serialNumber)) {
+			return other, true
+		}
+	}
+	return "", false
+}
+
+// differsByOneEdit does not count a difference in digits alone, since numbered names are no typing errors of each other.
 func differsByOneEdit(first, second string) bool {
+	first, second = trimCommonEnds(first, second)
+	return strings.Trim(first+second, "0123456789") != "" && isOneEdit(first, second)
+}
+
+func trimCommonEnds(first, second string) (string, string) {
 	for first != "" && second != "" && first[0] == second[0] {
 		first, second = first[1:], second[1:]
 	}
 	for first != "" && second != "" && first[len(first)-1] == second[len(second)-1] {
 		first, second = first[:len(first)-1], second[:len(second)-1]
 	}
-	isSwap := len(first) == 2 && len(second) == 2 && first[0] == second[1] && first[1] == second[0]
-	return strings.Trim(first+second, "0123456789") != "" && (max(len(first), len(second)) == 1 || isSwap)
+	return first, second
+}
+
+// isOneEdit takes the results of trimCommonEnds. It accepts one inserted, deleted or replaced byte, and two swapped ones.
+func isOneEdit(first, second string) bool {
+	return max(len(first), len(second)) == 1 || len(first) == 2 && len(second) == 2 && first[0] == second[1] && first[1] == second[0]
 }

@@ -46,3 +46,20 @@ func TestFutureCertificatesGetABoundedNumberOfTokens(t *testing.T) {
 	require.NoError(t, other.AddTokens(list.GetTail(0).Tokens...))
 	require.Equal(t, []CertificateID{certificate}, other.ListFutureCertificates(operator))
 }
+
+func TestOnlyAMiscopiedRandomSerialNumberHasASimilarOne(t *testing.T) {
+	const random, short = "3735976a4ae963253be621e713b96969dd70ae69", "18f3a2b4c5d6e7f8"
+	list := newControllerList(t)
+	for _, serialNumber := range []string{random, short} {
+		require.NoError(t, list.CheckCertificate(Identity{Name: "host-0", Role: RoleHost}, CertificateID{SerialNumber: serialNumber}))
+	}
+	for serialNumber, expected := range map[string]bool{
+		random[:39]: true, random[1:]: true, random[:12]: true, random[:9] + random[10:]: true, "7335" + random[4:]: true, "3736" + random[4:]: true,
+		random: false, "": false, random[:4]: false, "1234" + random[4:]: false, "19" + short[2:]: false,
+		// A CA that increments its serial numbers has issued these too.
+		random[:39] + "a": false, random[:35] + "1ae69": false,
+	} {
+		_, isFound := list.FindSimilarSerialNumber(serialNumber)
+		require.Equal(t, expected, isFound, serialNumber)
+	}
+}
