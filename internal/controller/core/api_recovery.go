@@ -10,6 +10,7 @@ import (
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/core/segments"
 	"drainless/internal/controller/record"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
 )
 
@@ -68,6 +69,10 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 	}
 	_, err = c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
 		c.config.Logger.Warn("an operator has confirmed the recovery of a disk", "disk", d.Name, "segments", len(plan.View.Segments))
+		if d.MayLackRecoveries {
+			// Restored records have the features of the lost nodes as of the backup, and those nodes cannot report later ones.
+			c.Features.EnableWithoutAbsentNodes(feature.RecoveryTimes)
+		}
 		d.ledger.ApplyRecovery(permit, survey, plan)
 		return d.Id, nil
 	})

@@ -13,6 +13,7 @@ type featuresEnvironment struct{ c *Core }
 func (e featuresEnvironment) ListHostNames() []string          { return e.c.hostsByName.Keys() }
 func (e featuresEnvironment) GetStorage() *segments.Manager    { return e.c.storage }
 func (e featuresEnvironment) GetControllers() *controllers.Set { return e.c.Controllers }
+func (e featuresEnvironment) IsHostConnected(name string) bool { return e.c.hosts[name].IsConnected() }
 
 func (e featuresEnvironment) GetHost(name string) *record.Host {
 	if h := e.c.hosts[name]; h != nil {

@@ -3,6 +3,7 @@ package core_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -200,6 +202,56 @@ func TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst(t *testing.T) {
 			})
 		}
 	}
+}
+
+// recoverTwiceFromAnEarlierRelease returns an error unless the second recovery outlasts the return of the first.
+// The backup's nodes lack feature.RecoveryTimes. The stores have it since, and the host reports hostFeatures.
+func recoverTwiceFromAnEarlierRelease(t *testing.T, hostFeatures []string) error {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateEmptyDisk("data")
+	backup := c.EditRecords(func(value record.Record) {
+		switch node := value.(type) {
+		case *record.Store:
+			node.Features = listFeaturesWithoutRecoveryTimes()
+		case *record.Host:
+			node.Features = listFeaturesWithoutRecoveryTimes()
+		}
+	})
+	delete(backup, (&record.Feature{Name: feature.RecoveryTimes.Name}).GetKey())
+	c.Hosts[0].EditMessage = func(message *nodepb.HostMessage) {
+		if hello := message.GetHello(); hello != nil {
+			hello.Features = hostFeatures
+		}
+	}
+	for index, survivor := range c.Stores[:2] {
+		restoreWithOnly(c, backup, survivor)
+		c.AddStores(2)
+		if c.RecoverWithout("data", nil); index == 0 { // The first recovery gets the higher version.
+			coretest.MustCall(c, (*core.Core).UpdateDisk, &apiv1.UpdateDiskRequest{Name: "data", SizeBytes: new(uint64(129 * coretest.Mebibyte))})
+			c.Sleep(time.Second)
+		}
+	}
+	c.SwitchStores(nil, c.Stores)
+	c.Sleep(time.Minute)
+	require.EqualValues(t, 1, c.Term.Core.GetClusterStatus().ConnectedHostCount)
+	actual, expected := c.GetDisk("data").Stores, []string{"store-1", "store-5", "store-6"}
+	if slices.Equal(actual, expected) {
+		return nil
+	}
+	c.World.Violations = slices.DeleteFunc(c.World.Violations, func(violation string) bool { return strings.Contains(violation, "two configurations") })
+	return fmt.Errorf("the disk is on %v, expected %v", actual, expected)
+}
+
+func listFeaturesWithoutRecoveryTimes() []string {
+	return slices.DeleteFunc(feature.ListNames(), func(name string) bool { return name == feature.RecoveryTimes.Name })
+}
+
+func TestSecondRecoveryFromABackupOfAnEarlierReleaseOutlastsTheFirst(t *testing.T) {
+	require.NoError(t, recoverTwiceFromAnEarlierRelease(t, feature.ListNames()))
+}
+
+func TestSecondRecoveryBesideAHostOfAnEarlierReleaseOutlastsTheFirst(t *testing.T) {
+	knownissue.ExpectFailure(t, "recoveries-during-upgrade-are-unordered", recoverTwiceFromAnEarlierRelease(t, listFeaturesWithoutRecoveryTimes()))
 }
 
 func TestOnlyANewGenerationWaitsForAbsentStores(t *testing.T) {

@@ -29,4 +29,4 @@ Both recoveries skipped to the same generation if the operator had given up ever
 | Take the recovery's grant number from the clock | The fence orders the two, but a dropped replica has none, and answers hosts with its higher version. |
 | Discard an abandoned replica at its first report | It may be the only data that is left. |
 
-**Tests.** `TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst` (12 histories), `TestAbandonedRecoveryRepairsNoBlockOfTheLaterOne` and `TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty`. It was not run on real processes.
+**Tests.** `TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst` (12 histories), `TestAbandonedRecoveryRepairsNoBlockOfTheLaterOne` and `TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty`.

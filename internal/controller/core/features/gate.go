@@ -36,6 +36,7 @@ type Environment interface {
 	// GetHost returns nil for an unknown name. ListHostNames omits the removed hosts.
 	GetHost(name string) *record.Host
 	ListHostNames() []string
+	IsHostConnected(name string) bool
 	GetStorage() *segments.Manager
 	GetControllers() *controllers.Set
 	// BeforeEnable writes what no leader derives again once f is enabled.
@@ -147,6 +148,33 @@ nextFeature:
 		}
 		g.enable(f)
 		g.config.Logger.Info("every live node supports a feature; enabling it", "feature", f.Name)
+	}
+}
+
+// EnableWithoutAbsentNodes enables f unless a connected node lacks it. An absent node that lacks it is refused from then on.
+func (g *Gate) EnableWithoutAbsentNodes(f feature.Feature) {
+	if g.IsEnabled(f) || !slices.ContainsFunc(g.config.Features, func(other feature.Feature) bool { return other.Name == f.Name }) {
+		return
+	}
+	for blocker := range g.scanBlockers(f) {
+		if g.isConnected(blocker) {
+			return
+		}
+	}
+	g.enable(f)
+	g.config.Logger.Warn("every connected node supports a feature that a command needs; enabling it without the absent ones", "feature", f.Name)
+}
+
+// isConnected requires a node that has a record.
+func (g *Gate) isConnected(node pki.Identity) bool {
+	switch node.Role {
+	case pki.RoleHost:
+		return g.config.IsHostConnected(node.Name)
+	case pki.RoleStore:
+		s, _ := g.config.GetStorage().GetStores().Get(node.Name)
+		return s.IsConnected()
+	default:
+		return g.config.GetControllers().Get(node.Name).IsLinked()
 	}
 }
 
