@@ -21,28 +21,53 @@ const (
 )
 
 // Listen shares address with the other processes of this user that answer for the host.
-func Listen(ctx context.Context, address string) (net.PacketConn, error) {
-	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+func Listen(ctx context.Context, address string) (*net.UDPConn, error) {
+	config := net.ListenConfig{Control: func(network, _ string, socket syscall.RawConn) (err error) {
 		controlErr := socket.Control(func(descriptor uintptr) {
-			err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+			enableOption := func(level, option int) { err = errors.Join(err, unix.SetsockoptInt(int(descriptor), level, option, 1)) }
+			enableOption(unix.SOL_SOCKET, unix.SO_REUSEPORT)
+			enableOption(unix.SOL_IP, unix.IP_RECVORIGDSTADDR) // An IPv6 socket receives IPv4 too.
+			if network == "udp6" {
+				enableOption(unix.SOL_IPV6, unix.IPV6_RECVORIGDSTADDR)
+			}
 		})
 		return errors.Join(controlErr, err)
 	}}
-	return config.ListenPacket(ctx, "udp", address)
+	socket, err := config.ListenPacket(ctx, "udp", address)
+	if err != nil {
+		return nil, err
+	}
+	return socket.(*net.UDPConn), nil
 }
 
 // AnswerQueries returns once socket is closed.
-func AnswerQueries(socket net.PacketConn, hostName string) {
-	datagram := make([]byte, maxDatagramBytes)
+func AnswerQueries(socket *net.UDPConn, hostName string) {
+	datagram, control := make([]byte, maxDatagramBytes), make([]byte, unix.CmsgSpace(unix.SizeofSockaddrInet6))
 	for {
-		length, source, err := socket.ReadFrom(datagram)
+		length, controlBytes, _, source, err := socket.ReadMsgUDP(datagram, control)
 		if err != nil {
 			return
 		}
 		if string(datagram[:length]) == queryPrefix+hostName {
-			_, _ = socket.WriteTo([]byte(answerPrefix+hostName), source) // The query is repeated.
+			_, _, _ = socket.WriteMsgUDP([]byte(answerPrefix+hostName), buildAnswerControl(control[:controlBytes]), source) // The query is repeated.
 		}
 	}
+}
+
+// buildAnswerControl makes the query's destination the answer's source. A socket on all addresses would
+// otherwise use the source of its route, which Probe and a stateful firewall discard.
+func buildAnswerControl(queryControl []byte) []byte {
+	messages, _ := unix.ParseSocketControlMessage(queryControl) // The kernel has written them.
+	for _, message := range messages {
+		destination, _ := unix.ParseOrigDstAddr(&message) // It is nil for any other message.
+		switch destination := destination.(type) {
+		case *unix.SockaddrInet4:
+			return unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: destination.Addr})
+		case *unix.SockaddrInet6:
+			return unix.PktInfo6(&unix.Inet6Pktinfo{Addr: destination.Addr})
+		}
+	}
+	return nil
 }
 
 // Probe reports whether a process at address answers for the host within 1.5 s.

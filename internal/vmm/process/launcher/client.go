@@ -20,6 +20,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -166,6 +167,7 @@ func startHelper() error {
 	helper.process, err = os.StartProcess("/proc/self/exe", []string{helperName}, &os.ProcAttr{
 		Env:   append([]string{"GOMAXPROCS=1"}, helper.presenceVariables...),
 		Files: []*os.File{remote, os.Stderr, os.Stderr},
+		Sys:   &syscall.SysProcAttr{Setpgid: true}, // A signal to the caller's process group must not end it before its children.
 	})
 	if err != nil {
 		return errors.Join(err, socket.Close())

@@ -84,3 +84,9 @@ func TestProcessGetsTheHardDescriptorLimit(t *testing.T) {
 	require.NoError(t, unix.Waitid(unix.P_PID, signalHelper(t, unix.SIGKILL), nil, unix.WEXITED|unix.WNOWAIT, nil))
 	require.Equal(t, fmt.Sprint(limit.Max), runScript(t, "", "ulimit -Sn"))
 }
+
+// A terminal signals the agent's whole process group, and the helper must outlive the agent as its children do.
+func TestHelperLeadsAProcessGroup(t *testing.T) {
+	pid, groupID, _ := strings.Cut(runScript(t, "", "cut -d ' ' -f 1,5 /proc/$PPID/stat"), " ")
+	require.Equal(t, pid, groupID)
+}
