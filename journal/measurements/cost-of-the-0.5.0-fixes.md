@@ -50,3 +50,20 @@ The hypervisor withheld CPU time in each commit's first run, and the release's f
 [The manual](../../docs/performance.md#waves-of-stand-in-guests) has the alternating runs of de0fd9e0. `brownout` and `full-host` are unchanged.
 **`slow-tail` is worse than on 49cfade5:** its bystanders have a p99 of 318 ms instead of 272 to 278, and 5.4% of its requests take over 200 ms instead of 3.4%.
 The budget is kept, because without it one scan leaves every host at a second per read for good.
+
+## After the later store fixes
+
+The same method. The hypervisor withheld 715, 114 and 1 s of CPU time in the release's runs, and 120, 4 and 1 s in the others, so only the third runs compare.
+The release's first storm was invalid. `slow-tail` and `brownout` were not run again, although the steering of reads has changed.
+
+| Scenario | Figure | 49cfade5 | ba9328a6 |
+|---|---|---|---|
+| `paced` | Wave, s | 37.9, 26.3, 19.1 | 23.3, 22.8, 16.7 |
+| | Pause | 11.6, 3.8, 1.6 | 4.9, 2.6, 1.7 |
+| | I/O stall | 52, 19, 12 | 18, 17, 10 |
+| | Request latency | 26.9, 10.0, 4.3 | 10.7, 8.4, 3.6 |
+| `storm-large-disks` | Wave, s | 29.3, 22.3, 21.0 | 21.7, 17.7, 16.3 |
+| | Pause | 85, 36, 23 | 37, 27, 22 |
+| | I/O stall | 1,863, 72, 39 | 130, 46, 38 |
+| | Request latency | 1,672, 47, 17 | 99, 31, 21 |
+| | Longest request | 2,831, 110, 60 | 243, 141, 92 |
