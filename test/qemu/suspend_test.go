@@ -62,7 +62,7 @@ func wakeWithoutAgent(t *testing.T, directory string) {
 	require.NoError(t, err)
 }
 
-// The guest has finished its resume before an agent can map its ACPI registers.
+// The guest has finished its resume before an agent can map its ACPI registers. It must also notice a hot-plug afterwards.
 func TestWokenGuestGetsNoPressOfThePowerButton(t *testing.T) {
 	t.Parallel()
 	for _, hasWakeTable := range []bool{false, true} {
@@ -79,6 +79,10 @@ func TestWokenGuestGetsNoPressOfThePowerButton(t *testing.T) {
 			v.restartAgent(func() { wakeWithoutAgent(t, directory) })
 			v.migrate()
 			require.Zero(t, v.readNumber("read count rest </sys/firmware/acpi/interrupts/ff_pwr_btn; echo $count"))
+			v.runCommand("disk", "create", "data", "--size=16MiB")
+			v.runCommand("vm", "attach", v.name, "data")
+			v.waitForDiskCount(3)
+			v.runCommand("vm", "detach", v.name, "data")
 			v.requireCleanKernelLog()
 			c.runCommand("vm", "stop", v.name, "--timeout="+waitTimeout.String())
 		})

@@ -26,6 +26,10 @@ const (
 	powerButtonBit  = 0x100
 	unassignedWord  = 0xffff
 
+	// gpeEnablePort enables the first eight general-purpose events, of which a VM has only that of PCI hot-plug.
+	gpeEnablePort = acpiBasePort + 0x28
+	pciHotplugBit = 0x2
+
 	// These are fields of acpiControlPort.
 	sleepTypeMask    = 0x1c00
 	suspendSleepType = 0x0400
@@ -82,7 +86,7 @@ func (i *instance) waitForWakeupCheck(ctx context.Context) error {
 	return nil
 }
 
-// restoreACPIRegisters maps the ACPI registers and enables the power button, if they are unmapped,
+// restoreACPIRegisters maps the ACPI registers and enables the power button and hot-plug, if they are unmapped,
 // as SeaBIOS leaves them after a resume from RAM. If ctx ended, it would leave the guest stopped.
 func (i *instance) restoreACPIRegisters(ctx context.Context) error {
 	if value, err := i.readPort(ctx, portWord, acpiControlPort); err != nil || value != unassignedWord {
@@ -132,6 +136,7 @@ func (i *instance) writeACPIRegisters(ctx context.Context) error {
 		{portDoubleWord, pciAddressPort, selectedRegister},
 		// QEMU records a wake-up as a press of the button, which the guest could not clear.
 		{portWord, acpiStatusPort, powerButtonBit}, {portWord, acpiEnablePort, powerButtonBit},
+		{portByte, gpeEnablePort, pciHotplugBit},
 	} {
 		if err := i.writePort(ctx, write.size, write.port, write.value); err != nil {
 			return err

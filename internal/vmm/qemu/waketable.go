@@ -44,6 +44,8 @@ func encodeWakeTable() (table []byte) {
 		{amlPCIConfig, 1, acpiControlRegister & 0xff, acpiDecodeBit},
 		// QEMU records a wake-up as a press of the button, which the guest could not clear.
 		{amlSystemIO, 2, acpiStatusPort, powerButtonBit},
+		// Linux enables its events before it calls _WAK, so that write has been lost.
+		{amlSystemIO, 1, gpeEnablePort, pciHotplugBit},
 	} {
 		regionName, fieldName := fmt.Append(nil, bridgePath, "DLR", index), fmt.Append(nil, "DLF", index)
 		table = slices.Concat(table,
