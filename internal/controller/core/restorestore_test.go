@@ -204,6 +204,11 @@ func TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst(t *testing.T) {
 	}
 }
 
+func TestSecondRecoveryOnAControllerWhoseClockIsBehindOutlastsTheFirst(t *testing.T) {
+	c, _ := recoverAfterTwoRestores(t, func(c *coretest.Cluster) { c.ClockOffset = -time.Hour })
+	knownissue.ExpectFailure(t, "recoveries-are-ordered-by-clock", checkSecondRecoveryAfterReturn(c))
+}
+
 // recoverTwiceFromAnEarlierRelease returns an error unless the second recovery outlasts the return of the first.
 // The backup's nodes lack feature.RecoveryTimes. The stores have it since, and the host reports hostFeatures.
 func recoverTwiceFromAnEarlierRelease(t *testing.T, hostFeatures []string) error {
@@ -231,9 +236,14 @@ func recoverTwiceFromAnEarlierRelease(t *testing.T, hostFeatures []string) error
 			c.Sleep(time.Second)
 		}
 	}
+	require.EqualValues(t, 1, c.Term.Core.GetClusterStatus().ConnectedHostCount)
+	return checkSecondRecoveryAfterReturn(c)
+}
+
+// checkSecondRecoveryAfterReturn starts every store, and returns an error unless the disk stays on those of the second recovery.
+func checkSecondRecoveryAfterReturn(c *coretest.Cluster) error {
 	c.SwitchStores(nil, c.Stores)
 	c.Sleep(time.Minute)
-	require.EqualValues(t, 1, c.Term.Core.GetClusterStatus().ConnectedHostCount)
 	actual, expected := c.GetDisk("data").Stores, []string{"store-1", "store-5", "store-6"}
 	if slices.Equal(actual, expected) {
 		return nil

@@ -19,11 +19,12 @@ Both recoveries skipped to the same generation if the operator had given up ever
 - It gives no block to the repair of the later one, whose versions may be the same. The first build missed that, and a test then repaired a block with the other recovery's data.
 - After a third restore the leader adopts the later recovery also if its version is lower. A survey then waits for the connected former replicas.
 
-**Cost.** `grant` 4, only for such segments, and the feature `recovery-times`. The order of two restores rests on the controllers' clocks. If those are wrong the earlier one wins, but the two are never mixed.
+**Cost.** `grant` 4, only for such segments, and the feature `recovery-times`. The order of two restores rests on the controllers' clocks. If those are wrong the earlier one wins, which is open as `recoveries-are-ordered-by-clock`. No replica then mixes the two, but a guest of the later one keeps running on the data of the earlier one, as a build with reversed times showed. `TestSecondRecoveryOnAControllerWhoseClockIsBehindOutlastsTheFirst` is expected to fail.
 
 | Rejected | Why |
 |---|---|
 | Order equal generations by a random id | The discarded recovery wins half of the time. |
+| Order them by the leader's term | A leader whose clock is behind adopts the term that the nodes enforce, so both recoveries can have the same one. |
 | Take the step from the clock | A version has 12 bits for the generation. |
 | Ignore a higher version in a generation that these records have started | Built. The next confirmation must clear that bit, and the first recovery then won. |
 | Take the recovery's grant number from the clock | The fence orders the two, but a dropped replica has none, and answers hosts with its higher version. |

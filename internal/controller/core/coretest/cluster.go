@@ -60,13 +60,16 @@ type Cluster struct {
 	Unreachable map[string]bool
 	// StepCount counts the controller's inputs and commits. It crashes just after CrashStep, and restarts.
 	StepCount, CrashStep int
+	// ClockOffset is added to the time of each term that starts from then on.
+	ClockOffset time.Duration
 }
 
 // Term is one core with its volatile surroundings. It is the core's Sink.
 type Term struct {
 	*Cluster
 	invariantState
-	Core *core.Core
+	Core        *core.Core
+	clockOffset time.Duration
 	// WrittenValues has the latest value of each key that the core has written, committed or not.
 	WrittenValues map[string][]byte
 	// pending has the writes and the commands that wait behind them.
@@ -202,22 +205,24 @@ func (c *Cluster) StartController() {
 		return
 	}
 	started := &Term{Cluster: c, Sessions: map[string]core.Session{}, Receivers: map[core.Session]func(proto.Message){}, notified: map[core.Topic]bool{}}
-	started.WrittenValues = map[string][]byte{}
+	started.WrittenValues, started.clockOffset = map[string][]byte{}, c.ClockOffset
 	config := c.Config
 	config.Sink, config.Random = started, rand.New(rand.NewPCG(c.World.Random.Uint64(), 0))
 	var err error
 	index, others := c.followRecords()
 	records := index.AppendRecords(slices.Clone(others))
-	started.Core, err = index.NewCore(config, others, c.World.Now())
+	started.Core, err = index.NewCore(config, others, started.getTime())
 	require.NoError(c.T, err)
 	started.residentRecords = map[string]residentRecord{}
 	for _, value := range records {
 		started.observeRecord(value)
 	}
 	started.Core.ObserveWrites(started.observeRecord)
-	started.Core.Start(c.World.Now())
+	started.Core.Start(started.getTime())
 	c.Term = started
 }
+
+func (t *Term) getTime() time.Time { return t.World.Now().Add(t.clockOffset) }
 
 // RestartController loses every uncommitted write. Commands on the wire still arrive.
 func (c *Cluster) RestartController(downtime time.Duration) {
@@ -234,7 +239,7 @@ func (c *Cluster) countStep() {
 // Apply runs an input, unless the term is over. A nil input only advances the time.
 func (t *Term) Apply(input func(*core.Core)) {
 	if t != nil && t.Term == t {
-		t.Core.SetTime(t.World.Now())
+		t.Core.SetTime(t.getTime())
 		t.Core.Settle()
 		if input != nil {
 			input(t.Core)
