@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/rpc/pki"
 	"drainless/internal/testing/virtualtime"
@@ -19,6 +20,8 @@ type pipeConn struct{ net.Conn }
 func (pipeConn) TryRead([]byte) (int, error) { return 0, nil }
 
 func (pipeConn) WriteParts([][]byte) error { return errors.ErrUnsupported }
+
+func (pipeConn) ReadTCPInfo() (*unix.TCPInfo, error) { return nil, errors.ErrUnsupported }
 
 func (pipeConn) PeerCertificate() pki.CertificateID { return pki.CertificateID{} }
 

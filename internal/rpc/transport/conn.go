@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"drainless/internal/rpc/pki"
 )
 
@@ -59,6 +61,13 @@ func (c *secureConn) PeerCertificate() pki.CertificateID {
 }
 
 func (c *secureConn) NegotiatedProtocol() string { return c.tls.ConnectionState().NegotiatedProtocol }
+
+func (c *secureConn) ReadTCPInfo() (info *unix.TCPInfo, err error) {
+	controlErr := c.socket.raw.Control(func(descriptor uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	})
+	return info, cmp.Or(controlErr, err)
+}
 
 // Read waits for one record, and then adds the records that have already left the kernel.
 func (c *secureConn) Read(destination []byte) (int, error) {

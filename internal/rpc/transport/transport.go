@@ -35,6 +35,8 @@ type Conn interface {
 	PeerCertificate() pki.CertificateID
 	// NegotiatedProtocol returns the ALPN result, which is empty if either side offered no name.
 	NegotiatedProtocol() string
+	// ReadTCPInfo returns the kernel's statistics of the socket. It fails once the connection is closed.
+	ReadTCPInfo() (*unix.TCPInfo, error)
 }
 
 // LinkFaults disturbs the traffic from chosen peers. *fault.Injector implements it.

@@ -34,6 +34,7 @@ type Conn struct {
 	reader   *frame.Reader
 	writer   *frame.Writer
 	liveness liveness
+	delivery deliveryTracker
 	schedule *flushSchedule
 	// largeRequests is nil on a dialer's side.
 	largeRequests *processorReservation

@@ -70,9 +70,10 @@ func (l *liveness) recordTick() (shouldPing bool, err error) {
 	return shouldPing, nil
 }
 
-// GetSilence returns an upper bound of the time since an accepted connection last received anything.
+// GetSilence returns an upper bound of the time since an accepted connection last carried data in both directions.
 func (c *Conn) GetSilence() time.Duration {
-	return time.Duration(c.liveness.publishedSilentTicks.Load()+2) * tickInterval
+	receiveSilence := time.Duration(c.liveness.publishedSilentTicks.Load()+2) * tickInterval
+	return c.delivery.extendSilence(c.socket, receiveSilence)
 }
 
 func (c *Conn) requestPing() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"golang.org/x/sys/unix"
 
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
@@ -29,6 +30,8 @@ type pipeConn struct{ net.Conn }
 func (pipeConn) TryRead([]byte) (int, error) { return 0, nil }
 
 func (pipeConn) WriteParts([][]byte) error { return errors.ErrUnsupported }
+
+func (pipeConn) ReadTCPInfo() (*unix.TCPInfo, error) { return nil, errors.ErrUnsupported }
 
 func (pipeConn) PeerCertificate() pki.CertificateID { return pki.CertificateID{} }
 
