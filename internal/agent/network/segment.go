@@ -163,8 +163,9 @@ func (s *segment) requestMissingPeers() {
 // It waits for no further peer once the path to one that is not cordoned is complete.
 func (s *segment) probePeers(ctx context.Context, local localEndpoint, excludedHost string, request probeRequest) (results []evidence) {
 	peers := slices.DeleteFunc(s.listPeers(), func(peer *nodepb.NetworkPeer) bool { return peer.Host == excludedHost })
-	// A check of the segment itself outlasts softTimeout until a peer has exchanged probes, since all may be slow.
-	softTimeout, timeout := peerTimeout, peerTimeout
+	// A check outlasts softTimeout until a peer has exchanged probes, since all may be slow.
+	// One for side.otherPath must end within the exchange that has asked for it.
+	softTimeout, timeout := peerTimeout, exchangeTimeout-2*peerTimeout
 	if request.NeedsOtherPath {
 		softTimeout, timeout = 2*peerTimeout, exchangeTimeout
 	}
