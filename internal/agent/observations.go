@@ -44,6 +44,14 @@ func (v *vm) addDisksToReport(report *nodepb.CopyReport) {
 	}
 }
 
+// addUnwatchedNICsToReport covers the time from an agent's start to its adoption of the VMM.
+func (v *vm) addUnwatchedNICsToReport(report *nodepb.CopyReport) {
+	current, exists := v.host.Machine.GetCopy().(*lifecycle.Instance)
+	if exists && current.HasNICs() && report.State == nodepb.CopyState_COPY_STATE_RUNNING && report.GrantNumber > v.observations.networkGrantNumber {
+		report.IsNetworkCheckPending = true
+	}
+}
+
 // reportObservations leaves them to the Machine's next report unless the VM runs here.
 func (v *vm) reportObservations() {
 	if report := v.host.Machine.GetReport(); report.State == nodepb.CopyState_COPY_STATE_RUNNING {
@@ -55,6 +63,7 @@ func (v *vm) addObservationsToHello(hello *nodepb.HostHello) {
 	if count := len(hello.Copies); count > 0 && hello.Copies[count-1].VmId == v.id {
 		v.observations.addToReport(hello.Copies[count-1])
 		v.addDisksToReport(hello.Copies[count-1])
+		v.addUnwatchedNICsToReport(hello.Copies[count-1])
 		v.addEndStateToReport(hello.Copies[count-1])
 	} else if v.observations.exitingVMMCount > 0 {
 		hello.Copies = append(hello.Copies, v.host.Machine.GetReport())

@@ -208,6 +208,7 @@ func (v *vm) ReportCopy(report *nodepb.CopyReport) {
 	}
 	v.observations.addToReport(report)
 	v.addDisksToReport(report)
+	v.addUnwatchedNICsToReport(report)
 	v.addEndStateToReport(report)
 	if report.IsHeld {
 		v.agent.descriptors.shrinkReservation(v.agent.runtime.getCopyPath(v.id, report.GrantNumber))

@@ -221,3 +221,29 @@ func TestPartlyBrokenSourceDoesNotBlameADestinationBeyondACut(t *testing.T) {
 		netlink.LinkSetMTU(hosts[0].switchPort, 1500)))
 	require.NotEqual(t, handoff.SideDestination, hosts[0].requireRefusal(hosts[0].tryMove(hosts[1]), "no probe crosses"))
 }
+
+func TestGuestLeavesABrokenSourceAlthoughTheThirdHostIsSlow(t *testing.T) {
+	hosts := startVerifiedSegment(t, 3)
+	hosts[2].answerDelay.Store(int64(6 * time.Second))
+	require.NoError(t, netlink.LinkSetMTU(hosts[0].switchPort, smallMTU))
+	require.NoError(t, hosts[0].tryMove(hosts[1]))
+}
+
+func TestFirstCheckAfterAnAdoptionRunsTheProgramsCheck(t *testing.T) {
+	hosts := createSegment(t, 1)
+	h := hosts[0]
+	statusPath := h.useProgram() + ".status"
+	require.NoError(t, os.WriteFile(statusPath, []byte("0"), 0o600))
+	startAgents(hosts)
+	h.bootGuest()
+	h.stopAgent()
+	require.NoError(t, errors.Join(os.WriteFile(statusPath, []byte("1"), 0o600), netlink.LinkSetNoMaster(h.getTap())))
+	startAgents(hosts)
+	var err error
+	h.instance, err = h.driver.Adopt(t.Context(), h.getVMMConfig(false))
+	require.NoError(t, err)
+	waitForAssertions(t, func(t *assert.CollectT) { assert.True(t, h.isCheckPending.Load()) })
+	require.NoError(t, h.instance.Resume(t.Context()))
+	waitForAssertions(t, func(t *assert.CollectT) { assert.False(t, h.isCheckPending.Load()) })
+	require.NotNil(t, h.fault.Load())
+}

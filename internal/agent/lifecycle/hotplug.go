@@ -29,6 +29,9 @@ func (i *Instance) ListBridgeDiskIDs() []uint64 { return i.assignment.GetSpec().
 // HasDiskSettings returns nodepb.CopyReport.HasDiskSettings.
 func (i *Instance) HasDiskSettings() bool { return i.assignment.GetSpec().HasDiskSettings() }
 
+// HasNICs reports whether the VM's spec has a NIC.
+func (i *Instance) HasNICs() bool { return len(i.assignment.GetSpec().GetNics()) > 0 }
+
 // changeDisks runs change as work, outside any handoff. change passes each new assignment to save.
 func (i *Instance) changeDisks(grantNumber uint32, change func(context.Context, vmm.DiskPlugger, func(*nodepb.Assignment) error) error, done func(error)) {
 	var saved *nodepb.Assignment

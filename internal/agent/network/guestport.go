@@ -35,6 +35,8 @@ type guestPort struct {
 	// Only instance.watchPorts uses the remaining fields.
 	programCheckResult checkResult
 	nextProgramTime    time.Time
+	// isCheckDue is set while programCheckResult is only that of actionAttach.
+	isCheckDue bool
 }
 
 func (p *guestPort) getNetworkName() string { return p.vm.Nics[p.index].Network }
@@ -179,6 +181,7 @@ func (p *guestPort) consultProgram(ctx context.Context, link linkInfo) (result c
 	default:
 		return result, false
 	}
+	p.isCheckDue = wasAttached && p.hasProgramCheck.Load()
 	if p.programCheckResult, p.nextProgramTime = result, time.Now().Add(programCheckInterval); result.isFault() || wasAttached {
 		p.nextProgramTime = time.Now().Add(programRetryInterval)
 	}
@@ -194,6 +197,7 @@ func (i *instance) watchPorts(ctx context.Context) {
 			continue
 		}
 		var fault string
+		var isCheckDue bool
 		for index, port := range i.ports {
 			result, wasAttached := port.maintainConnection(ctx)
 			if port.isDisconnected.Store(result.isFault()); wasAttached {
@@ -205,13 +209,13 @@ func (i *instance) watchPorts(ctx context.Context) {
 			if result.isFault() && fault == "" {
 				fault = toValidText(fmt.Sprintf("NIC %d does not reach network %s: %s", index, port.getNetworkName(), result.Reason))
 			}
-			needsAnnouncement = needsAnnouncement || wasAttached || result.isFault()
+			needsAnnouncement, isCheckDue = needsAnnouncement || wasAttached || result.isFault(), isCheckDue || port.isCheckDue
 		}
 		if needsAnnouncement && (fault == "" || fault != previousFault) {
 			needsAnnouncement = !i.repeatAnnouncement()
 		}
 		// A fault must be seen twice, since the taps of a VMM that exits end before the instance does.
-		if (isPending || fault != reportedFault) && (fault == "" || previousFault != "") && ctx.Err() == nil {
+		if (isPending && !isCheckDue || fault != reportedFault) && (fault == "" || previousFault != "") && ctx.Err() == nil {
 			reportedFault, isPending = fault, false
 			i.reportFault(fault)
 		}

@@ -31,6 +31,8 @@ type host struct {
 	// unfencedVMs name it in UnfencedSources.
 	unfencedVMs []*vm
 	schedule    *wave.Host
+	// wasCordonedAtDisconnect is false if its last session ended in an earlier term.
+	wasCordonedAtDisconnect bool
 }
 
 func (h *host) hasLostBoot(bootID uint64) bool { return ownership.HasLostBoot(h.GetRecord(), bootID) }
@@ -50,7 +52,7 @@ func (c *Core) ConnectHost(name, controller string, session Session, hello *node
 	h.link.Connect(session)
 	h.controller = controller
 	h.reports = make(map[uint64]*nodepb.CopyReport, len(hello.Copies))
-	hasRebootedInService := h.BootId != hello.BootId && !h.IsCordoned
+	hasRebootedInService := h.BootId != hello.BootId && !h.IsCordoned && !h.wasCordonedAtDisconnect
 	h.Connect(hello)
 	c.counts.connectedHosts++
 	c.applyNetworkStatuses(h, hello.NetworkStatuses)
@@ -87,7 +89,7 @@ func (c *Core) DisconnectHost(name string) {
 		}
 	}
 	h.link.Disconnect()
-	h.controller, h.reports = "", nil
+	h.controller, h.reports, h.wasCordonedAtDisconnect = "", nil, h.IsCordoned
 	h.Disconnect()
 	c.watchReachability(h)
 	c.counts.connectedHosts--

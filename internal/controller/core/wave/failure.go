@@ -140,6 +140,9 @@ func (s *Scheduler) countDestinationFailure(a *Attempt) {
 func (s *Scheduler) recordArrival(v *VM, a *Attempt) {
 	h := a.destination
 	v.refusals = nil
+	if mover := s.getWave(v.Arrival.GetWaveId()); mover != nil && mover.uncheckedVMIDs.Contains(v.Spec.Id) {
+		s.waveQueue.Push(mover) // It no longer waits for the check on the host that v has left.
+	}
 	if v.edit().Arrival = nil; h == nil {
 		return
 	}

@@ -48,6 +48,39 @@ func TestDrainEndsOnlyWithTheFirstCheckOfAMovedVMsNetwork(t *testing.T) {
 	}
 }
 
+func TestDrainEndsOnceItsUncheckedVMHasMovedAgain(t *testing.T) {
+	c := newNetworkCluster(t, &apiv1.NetworkStatus{}, &apiv1.NetworkStatus{}, &apiv1.NetworkStatus{})
+	c.Hosts[1].NeverChecksNetworks, c.Hosts[2].NeverChecksNetworks = true, true
+	drainID := c.DrainHosts(1, "host-0")
+	c.WaitUntil("the host is safe", func() bool { return c.GetHost("host-0").IsSafeToReboot })
+	c.Sleep(time.Second)
+	require.Zero(t, c.GetDrain(drainID).EndUnixNs)
+	coretest.MustCall(c, (*core.Core).MigrateVM, &apiv1.MigrateVmRequest{Name: "vm", Wait: true})
+	c.Sleep(time.Second)
+	require.Empty(t, c.GetDrain(drainID).Problems)
+}
+
+func TestDrainWaitsForTheCheckOfAHostThatHasNotReportedToANewLeader(t *testing.T) {
+	for _, doesHostReturn := range []bool{true, false} {
+		c := newNetworkCluster(t, &apiv1.NetworkStatus{}, &apiv1.NetworkStatus{})
+		destination := c.Hosts[1]
+		destination.NeverChecksNetworks = true
+		drainID := c.DrainHosts(1, "host-0")
+		c.WaitUntil("the host is safe", func() bool { return c.GetHost("host-0").IsSafeToReboot })
+		destination.Kill()
+		c.RestartController(0)
+		c.Sleep(20 * time.Second)
+		require.Zero(t, c.GetDrain(drainID).EndUnixNs)
+		if doesHostReturn {
+			destination.NeverChecksNetworks = false
+			destination.Start()
+			require.Empty(t, c.WaitForDrain(drainID).Problems)
+		} else {
+			requireProblem(t, c.WaitForDrain(drainID).Problems, "its host has not checked its network")
+		}
+	}
+}
+
 // The destination is outside the wave for the host's drain, and the patched host for the final proof.
 func TestResumedWaveEndsAlthoughADestinationNeverReachesItsDisks(t *testing.T) {
 	for _, destinationIndex := range []int{1, 0} {
@@ -135,4 +168,17 @@ func TestEmptyPatchedHostThatCrashesIsASuspectUnlessItWasCordoned(t *testing.T) 
 		c.Sleep(5 * time.Second)
 		require.Equal(t, !isCordoned, len(c.GetWave().SuspectHosts) == 1)
 	}
+}
+
+func TestPatchedHostThatIsUncordonedDuringItsPlannedRebootIsNoSuspect(t *testing.T) {
+	c := pauseAfterFirstHost(t)
+	c.CordonHosts("host-0")
+	c.Hosts[0].Reboot(2 * time.Second)
+	c.Sleep(time.Second)
+	c.UncordonHosts("host-0")
+	c.Sleep(5 * time.Second)
+	require.Empty(t, c.GetWave().SuspectHosts)
+	c.Hosts[0].Reboot(time.Second)
+	c.Sleep(5 * time.Second)
+	require.Equal(t, []string{"host-0"}, c.GetWave().SuspectHosts)
 }

@@ -46,7 +46,9 @@ func (s *Scheduler) updateNetworkCheck(v *VM) {
 	if w == nil || w.patch != nil || w.EndUnixNs != 0 {
 		return
 	}
-	if v.GetOwnerReport().GetIsNetworkCheckPending() && !s.clock.IsDeadlineReached(v.getNetworkCheckDeadline()) {
+	// A new leader does not know whether a host that has not reported to it has checked the NICs.
+	isUnknown := v.GetOwnerReport() == nil && len(v.Spec.Nics) > 0 && !s.environment.IsWarm()
+	if (isUnknown || v.GetOwnerReport().GetIsNetworkCheckPending()) && !s.clock.IsDeadlineReached(v.getNetworkCheckDeadline()) {
 		w.uncheckedVMIDs.Insert(v.Spec.Id)
 	} else if w.uncheckedVMIDs.Contains(v.Spec.Id) {
 		if report := v.GetOwnerReport(); report != nil && !report.IsNetworkCheckPending {
