@@ -195,7 +195,7 @@ func runConnection[Message, Command any](ctx context.Context, config Config, add
 	// The leader lets an operator confirm restored records soon after a store node's Hello, so that must follow its revocations.
 	if config.PositionPath != "" && state.revocations.List.GetDigest() != 0 && waitUntilConnected(ctx, connection) && watchdog.Stop() {
 		if err := state.revocations.Exchange(ctx, connection); status.Code(err) == codes.DeadlineExceeded {
-			return false, fmt.Errorf("exchange the revoked certificates: %w", err)
+			return false, fmt.Errorf("exchange the revoked certificates: %w", errSilent) // The pacer backs off only after that error.
 		}
 		watchdog.Reset(connectTimeout)
 	}
