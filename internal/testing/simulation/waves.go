@@ -28,6 +28,8 @@ type waveRunner struct {
 	endTime  time.Duration
 	// startSample is from the start of the wave.
 	startSample completionSample
+	// slowRouteEndTime is that of the routes that were slow at the start of the wave.
+	slowRouteEndTime time.Duration
 	// claimID is repeated until it has an answer.
 	claimID uint64
 	hooks   []*hook
@@ -76,9 +78,7 @@ func (r *waveRunner) startWave() {
 		if r.startSample = r.members.sampleCompletions(); r.profile.sharesMachines {
 			r.endTime += replica.CompareDelay // A permit waits for the comparisons that follow the drain.
 		}
-		if r.network.getSlowRouteEndTime() > r.Now() {
-			r.startSample = completionSample{} // A daemon reports a stalled link as silent, which the simulated ones cannot be.
-		}
+		r.slowRouteEndTime = r.network.getSlowRouteEndTime()
 	}
 }
 
@@ -140,7 +140,8 @@ func (r *waveRunner) runHook(k *hook) {
 	r.hooks = append(r.hooks, k)
 	r.checkReleasedVoters()
 	for _, node := range r.listStoresOnMachine(h) {
-		if !k.wasConfirmedDown {
+		// A daemon reports a stalled link as silent, which the simulated ones cannot be.
+		if !k.wasConfirmedDown && r.Now() > r.slowRouteEndTime {
 			r.incrementCount("wave.store-permit")
 			r.checkPermit(node, r.startSample)
 		}
