@@ -123,7 +123,7 @@ func (e storageEnvironment) IsDiskUnusedSince(diskID uint64, grantNumber uint32)
 	return e.c.disks[diskID].ledger.IsUnusedSince(grantNumber)
 }
 
-func (e storageEnvironment) GetSupersededGrant(diskID uint64) uint32 {
+func (e storageEnvironment) GetSupersededGrant(diskID uint64) (number uint32, isProvisional bool) {
 	d := e.c.disks[diskID]
 	latestNumber := d.LastGrantNumber
 	switch v := d.vm; {
@@ -132,9 +132,9 @@ func (e storageEnvironment) GetSupersededGrant(diskID uint64) uint32 {
 	case d.OperatorGrantNumber != 0:
 		latestNumber = d.OperatorGrantNumber
 	case v != nil:
-		latestNumber = v.LastGrantNumber
+		latestNumber, isProvisional = v.LastGrantNumber, v.grants.IsStale()
 	}
-	return max(latestNumber, 1) - 1
+	return max(latestNumber, 1) - 1, isProvisional
 }
 
 func (e storageEnvironment) EndOverdueGrant(diskID uint64) {

@@ -2264,9 +2264,11 @@ func (x *ConfirmConfigurations) GetUnreportedStores() []string {
 
 // SupersededGrants says that a later holder may have written to the disk, so no holder up to grant_number knows its last write.
 type SupersededGrants struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	GrantNumber   uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DiskId      uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	GrantNumber uint32                 `protobuf:"varint,2,opt,name=grant_number,json=grantNumber,proto3" json:"grant_number,omitempty"`
+	// The records are restored, and grant_number may include a running copy that has not reported yet.
+	IsProvisional bool `protobuf:"varint,3,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2313,6 +2315,13 @@ func (x *SupersededGrants) GetGrantNumber() uint32 {
 		return x.GrantNumber
 	}
 	return 0
+}
+
+func (x *SupersededGrants) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
 }
 
 type SegmentVersion struct {
@@ -2863,8 +2872,10 @@ type OwnerRelease struct {
 	ExactPosition *WitnessedPosition `protobuf:"bytes,5,opt,name=exact_position,json=exactPosition,proto3" json:"exact_position,omitempty"`
 	// For an unverified replica: the voters whose data an operator has given up.
 	AbandonedIncarnations []uint64 `protobuf:"fixed64,6,rep,packed,name=abandoned_incarnations,json=abandonedIncarnations,proto3" json:"abandoned_incarnations,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// For an unverified replica: replaces a provisional entry of AdmitStore.superseded_grants.
+	SupersededGrants *SupersededGrants `protobuf:"bytes,7,opt,name=superseded_grants,json=supersededGrants,proto3" json:"superseded_grants,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OwnerRelease) Reset() {
@@ -2935,6 +2946,13 @@ func (x *OwnerRelease) GetExactPosition() *WitnessedPosition {
 func (x *OwnerRelease) GetAbandonedIncarnations() []uint64 {
 	if x != nil {
 		return x.AbandonedIncarnations
+	}
+	return nil
+}
+
+func (x *OwnerRelease) GetSupersededGrants() *SupersededGrants {
+	if x != nil {
+		return x.SupersededGrants
 	}
 	return nil
 }
@@ -3262,10 +3280,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x17may_lack_configurations\x18) \x01(\bR\x15mayLackConfigurations\"\x8f\x01\n" +
 	"\x15ConfirmConfigurations\x12I\n" +
 	"\x11outdated_segments\x18\x01 \x03(\v2\x1c.drainless.v1.SegmentVersionR\x10outdatedSegments\x12+\n" +
-	"\x11unreported_stores\x18\x02 \x03(\tR\x10unreportedStores\"N\n" +
+	"\x11unreported_stores\x18\x02 \x03(\tR\x10unreportedStores\"u\n" +
 	"\x10SupersededGrants\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12!\n" +
-	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\"t\n" +
+	"\fgrant_number\x18\x02 \x01(\rR\vgrantNumber\x12%\n" +
+	"\x0eis_provisional\x18\x03 \x01(\bR\risProvisional\"t\n" +
 	"\x0eSegmentVersion\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x123\n" +
@@ -3295,14 +3314,15 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\fR\tsuccessor\"G\n" +
 	"\rReleaseOwners\x126\n" +
-	"\breleases\x18\x01 \x03(\v2\x1a.drainless.v1.OwnerReleaseR\breleases\"\x9e\x02\n" +
+	"\breleases\x18\x01 \x03(\v2\x1a.drainless.v1.OwnerReleaseR\breleases\"\xeb\x02\n" +
 	"\fOwnerRelease\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12!\n" +
 	"\fgrant_number\x18\x03 \x01(\rR\vgrantNumber\x12=\n" +
 	"\tpositions\x18\x04 \x03(\v2\x1f.drainless.v1.WitnessedPositionR\tpositions\x12F\n" +
 	"\x0eexact_position\x18\x05 \x01(\v2\x1f.drainless.v1.WitnessedPositionR\rexactPosition\x125\n" +
-	"\x16abandoned_incarnations\x18\x06 \x03(\x06R\x15abandonedIncarnations\"q\n" +
+	"\x16abandoned_incarnations\x18\x06 \x03(\x06R\x15abandonedIncarnations\x12K\n" +
+	"\x11superseded_grants\x18\a \x01(\v2\x1e.drainless.v1.SupersededGrantsR\x10supersededGrants\"q\n" +
 	"\x11WitnessedPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -3412,13 +3432,14 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	32, // 41: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
 	33, // 42: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
 	33, // 43: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	0,  // 44: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	18, // 45: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	45, // [45:46] is the sub-list for method output_type
-	44, // [44:45] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	21, // 44: drainless.v1.OwnerRelease.superseded_grants:type_name -> drainless.v1.SupersededGrants
+	0,  // 45: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	18, // 46: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	46, // [46:47] is the sub-list for method output_type
+	45, // [45:46] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }

@@ -66,6 +66,7 @@ func (n *Node) releaseOwner(release *nodepb.OwnerRelease) {
 		n.witness.checkPosition(decodePosition(position))
 	}
 	n.witness.checkPosition(decodePosition(release.GetExactPosition()))
+	n.witness.lowerSupersededGrants(release.GetSupersededGrants())
 	if s := n.findSegment(engine.SegmentKey{Disk: vdisk.ID(release.GetDiskId()), Index: release.GetIndex()}); s != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -161,7 +161,17 @@ func (w *witness) hasNoEarlierProcess() bool {
 func (w *witness) isGrantSuperseded(grant *vdisk.Grant) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return grant.Number <= w.supersededGrants[grant.Disk]
+	return grant.Number <= w.supersededGrants[grant.Disk].GetGrantNumber()
+}
+
+// lowerSupersededGrants accepts nil. An entry that is not provisional stays, since later records may be restored ones.
+func (w *witness) lowerSupersededGrants(current *nodepb.SupersededGrants) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	diskID := vdisk.ID(current.GetDiskId())
+	if admitted := w.supersededGrants[diskID]; admitted.GetIsProvisional() && current.GetGrantNumber() < admitted.GetGrantNumber() {
+		w.supersededGrants[diskID] = current
+	}
 }
 
 // hasPosition accepts a position without a boot, which stands for no acknowledgement.

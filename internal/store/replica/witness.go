@@ -56,7 +56,7 @@ type witness struct {
 	isAdmissionIncomplete bool
 	unreportedStores      []string
 	// supersededGrants has the nodepb.SupersededGrants of that admission, which cover every write before this boot.
-	supersededGrants  map[vdisk.ID]uint32
+	supersededGrants  map[vdisk.ID]*nodepb.SupersededGrants
 	confirmedPeers    map[string]bool
 	isMetadataUnsaved bool
 	nextSaveTime      time.Duration
@@ -198,9 +198,9 @@ func (w *witness) applyAdmission(incarnation uint64, admission *nodepb.AdmitStor
 		w.replaceIncarnation("controller")
 	default:
 		if w.requiredVersions == nil {
-			w.requiredVersions, w.supersededGrants = map[engine.SegmentKey]uint32{}, map[vdisk.ID]uint32{}
+			w.requiredVersions, w.supersededGrants = map[engine.SegmentKey]uint32{}, map[vdisk.ID]*nodepb.SupersededGrants{}
 			for _, superseded := range admission.GetSupersededGrants() {
-				w.supersededGrants[vdisk.ID(superseded.GetDiskId())] = superseded.GetGrantNumber()
+				w.supersededGrants[vdisk.ID(superseded.GetDiskId())] = superseded
 			}
 			w.requireVersions(admission.GetOutdatedSegments())
 			w.isAdmissionIncomplete = admission.GetMayLackConfigurations()

@@ -120,6 +120,28 @@ func TestSupersededOwnerVerifiesNoReplicaThatLostItsSuccessorsFence(t *testing.T
 	f.requireLastWriteSurvives(o, read)
 }
 
+func TestOnlyAProvisionalSupersededGrantIsLowered(t *testing.T) {
+	for _, isProvisional := range []bool{true, false} {
+		f := newFixture(t)
+		o := f.coldStart("a")
+		f.write(o, 0, 1)
+		f.Authority.SetDown(true)
+		f.Nodes[0].Crash()
+		f.Nodes[1].Crash()
+		f.Nodes[0].Start()
+		session, _ := f.Nodes[0].Replica.OpenSession()
+		admission := &nodepb.AdmitStore{SupersededGrants: []*nodepb.SupersededGrants{{DiskId: uint64(f.disk.ID), GrantNumber: 1, IsProvisional: isProvisional}}}
+		require.NoError(t, session.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Admit{Admit: admission}}))
+		read := f.submit(o, newRead(0, 1))
+		f.RunFor(scriptTimeout)
+		f.requirePending(read)
+
+		release := &nodepb.OwnerRelease{DiskId: uint64(f.disk.ID), SupersededGrants: &nodepb.SupersededGrants{DiskId: uint64(f.disk.ID)}}
+		require.NoError(t, session.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_ReleaseOwners{ReleaseOwners: &nodepb.ReleaseOwners{Releases: []*nodepb.OwnerRelease{release}}}}))
+		require.Equal(t, isProvisional, f.RunUntil(scriptTimeout, func() bool { return f.finished[read] }))
+	}
+}
+
 func TestShortRollbackWaitsForAVoterThatIsBackButSlow(t *testing.T) {
 	for _, kind := range []wire.Kind{wire.KindPullUnsettled, wire.KindCompare, wire.KindPullSettled} {
 		f := newFixture(t)

@@ -45,27 +45,27 @@ type environment struct {
 	now time.Time
 }
 
-func (e environment) GetTime() time.Time                   { return e.now }
-func (environment) Schedule(time.Time, func())             {}
-func (environment) Send(uint64, *nodepb.StoreCommand)      {}
-func (environment) Write([]record.Change)                  {}
-func (environment) EndWrite()                              {}
-func (environment) NotifyDisk(uint64, bool)                {}
-func (environment) NotifyStore(*segments.Store)            {}
-func (environment) EndOverdueGrant(uint64)                 {}
-func (environment) RecordRefusal(string, string)           {}
-func (environment) HasGrantEnded(uint64, uint32) bool      { return false }
-func (environment) IsDiskUnusedSince(uint64, uint32) bool  { return false }
-func (environment) GetSupersededGrant(uint64) uint32       { return 0 }
-func (environment) IsDiskDeleted(uint64) bool              { return false }
-func (environment) IsFeatureEnabled(feature.Feature) bool  { return true }
-func (environment) IsDeletionRestored(uint64) bool         { return false }
-func (environment) WithdrawDeletion(uint64)                {}
-func (environment) IsStoreRebooting(string) bool           { return false }
-func (environment) CountHosts() int                        { return 0 }
-func (environment) GetDiskUser(uint64) (string, cells.Key) { return "", 0 }
-func (environment) NotifyTopic(apicall.Topic)              {}
-func (environment) IsStoreDown(string) bool                { return false }
+func (e environment) GetTime() time.Time                     { return e.now }
+func (environment) Schedule(time.Time, func())               {}
+func (environment) Send(uint64, *nodepb.StoreCommand)        {}
+func (environment) Write([]record.Change)                    {}
+func (environment) EndWrite()                                {}
+func (environment) NotifyDisk(uint64, bool)                  {}
+func (environment) NotifyStore(*segments.Store)              {}
+func (environment) EndOverdueGrant(uint64)                   {}
+func (environment) RecordRefusal(string, string)             {}
+func (environment) HasGrantEnded(uint64, uint32) bool        { return false }
+func (environment) IsDiskUnusedSince(uint64, uint32) bool    { return false }
+func (environment) GetSupersededGrant(uint64) (uint32, bool) { return 0, false }
+func (environment) IsDiskDeleted(uint64) bool                { return false }
+func (environment) IsFeatureEnabled(feature.Feature) bool    { return true }
+func (environment) IsDeletionRestored(uint64) bool           { return false }
+func (environment) WithdrawDeletion(uint64)                  {}
+func (environment) IsStoreRebooting(string) bool             { return false }
+func (environment) CountHosts() int                          { return 0 }
+func (environment) GetDiskUser(uint64) (string, cells.Key)   { return "", 0 }
+func (environment) NotifyTopic(apicall.Topic)                {}
+func (environment) IsStoreDown(string) bool                  { return false }
 
 // Planner has the store nodes of one cell, and the disks that it has placed on them.
 type Planner struct {

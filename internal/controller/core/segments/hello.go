@@ -186,8 +186,8 @@ func (m *Manager) describeMissedChanges(admission *nodepb.AdmitStore, s *Store, 
 		if version := id.getGroup().Version; !isVisited[id] && version > max(1, reportedVersion) {
 			admission.OutdatedSegments = append(admission.OutdatedSegments, &nodepb.SegmentVersion{DiskId: id.disk.Id, Index: id.index, ConfigurationVersion: version})
 		}
-		if number := m.config.GetSupersededGrant(id.disk.Id); !isDiskVisited[id.disk] && number > 0 {
-			admission.SupersededGrants = append(admission.SupersededGrants, &nodepb.SupersededGrants{DiskId: id.disk.Id, GrantNumber: number})
+		if number, isProvisional := m.config.GetSupersededGrant(id.disk.Id); !isDiskVisited[id.disk] && number > 0 {
+			admission.SupersededGrants = append(admission.SupersededGrants, &nodepb.SupersededGrants{DiskId: id.disk.Id, GrantNumber: number, IsProvisional: isProvisional})
 		}
 		isVisited[id], isDiskVisited[id.disk] = true, true
 	}

@@ -196,19 +196,56 @@ func TestAdmissionListsTheSegmentsWhoseVersionTheNodeLacks(t *testing.T) {
 	}
 }
 
+// admitUnverifiedReplica connects the first store node with an unverified replica.
+func admitUnverifiedReplica(c *coretest.Cluster) (admission *nodepb.AdmitStore) {
+	hello := captureHello(c, c.Stores[0])
+	c.Stores[0].Kill() // Its own Hello would replace the session.
+	hello.Segments[0].IsUnverified = true
+	c.LastSession++
+	c.Term.Receivers[c.LastSession] = func(command proto.Message) { admission = cmp.Or(admission, command.(*nodepb.StoreCommand).GetAdmit()) }
+	c.Term.Apply(func(leader *core.Core) { leader.ConnectStore(c.Stores[0].Name, c.LastSession, hello) })
+	c.WaitUntil("the node is admitted", func() bool { return admission != nil })
+	return admission
+}
+
 func TestAdmissionNamesTheSupersededGrantsOfUnverifiedReplicas(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 2, 3)
 	c.CreateVM("vm", "host-0")
 	c.WaitForRedundancy()
 	c.ConfirmRunningHostDown(c.Hosts[0])
 	c.StartVM("vm", "host-1")
-	hello := captureHello(c, c.Stores[0])
-	hello.Segments[0].IsUnverified = true
-	var admission *nodepb.AdmitStore
-	c.LastSession++
-	c.Term.Receivers[c.LastSession] = func(command proto.Message) { admission = cmp.Or(admission, command.(*nodepb.StoreCommand).GetAdmit()) }
-	c.Term.Apply(func(leader *core.Core) { leader.ConnectStore(c.Stores[0].Name, c.LastSession, hello) })
-	c.WaitUntil("the node is admitted", func() bool { return admission != nil })
+	admission := admitUnverifiedReplica(c)
 	require.Len(t, admission.SupersededGrants, 1)
 	require.True(t, proto.Equal(&nodepb.SupersededGrants{DiskId: c.GetFirstDisk().Id, GrantNumber: c.GetVM("vm").GrantNumber - 1}, admission.SupersededGrants[0]))
+}
+
+func TestAdmissionAfterARestoreIsCorrectedOnceTheRunningCopyReports(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	created := c.CreateVM("vm", "host-0")
+	c.WaitForRedundancy()
+	backup := c.TakeSnapshot()
+	c.MigrateVM("vm", "host-1")
+	runningGrantNumber := c.GetVM("vm").GrantNumber
+	c.SetTransferTime(time.Hour)
+	c.StartMigration("vm", "host-0")
+	c.Sleep(time.Second)
+	c.SetReachable(c.Hosts[1], false)
+	c.RestoreEtcd(backup)
+	c.WaitForVMState("vm", apiv1.VmState_VM_STATE_UNKNOWN)
+	c.Stores[1].Kill()
+	admission := admitUnverifiedReplica(c)
+	c.RequireRunningHosts(created, "host-1")
+	require.Len(t, admission.SupersededGrants, 1)
+	require.True(t, admission.SupersededGrants[0].IsProvisional)
+	require.Equal(t, runningGrantNumber, admission.SupersededGrants[0].GrantNumber)
+
+	var correction *nodepb.SupersededGrants
+	c.Term.Receivers[c.LastSession] = func(command proto.Message) {
+		for _, release := range command.(*nodepb.StoreCommand).GetReleaseOwners().GetReleases() {
+			correction = cmp.Or(release.SupersededGrants, correction)
+		}
+	}
+	c.SetReachable(c.Hosts[1], true)
+	c.WaitUntil("the node gets a correction", func() bool { return correction != nil })
+	require.True(t, proto.Equal(&nodepb.SupersededGrants{DiskId: c.GetFirstDisk().Id, GrantNumber: runningGrantNumber - 1}, correction))
 }

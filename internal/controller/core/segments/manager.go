@@ -49,7 +49,8 @@ type Environment interface {
 	// IsDiskUnusedSince reports whether the disk has no user, and has had no grant above grantNumber.
 	IsDiskUnusedSince(diskID uint64, grantNumber uint32) bool
 	// GetSupersededGrant returns the number below that of the disk's latest user, or zero.
-	GetSupersededGrant(diskID uint64) uint32
+	// It is provisional while restored records may lack a running copy with a lower grant.
+	GetSupersededGrant(diskID uint64) (number uint32, isProvisional bool)
 	// GetDiskUser returns the host on which the disk's VM runs, or "", and that VM's key.
 	GetDiskUser(diskID uint64) (hostName string, key cells.Key)
 	CountHosts() int

@@ -86,7 +86,7 @@ func (d *Disk) RequestNotification() {
 // isSteady reports whether state has a vote in the version of g, and nothing else. It compares the whole struct, so that no later field can be hidden.
 func (g *group) isSteady(state replicaState) bool {
 	// These only suppress the repetition of a command.
-	state.sentVersion, state.sentExactGrant, state.sentIncarnations = 0, 0, [vdisk.ReplicaCount]uint64{}
+	state.sentVersion, state.sentExactGrant, state.sentSupersededGrant, state.sentIncarnations = 0, 0, 0, [vdisk.ReplicaCount]uint64{}
 	return state == getSteadyState(g.Version)
 }
 

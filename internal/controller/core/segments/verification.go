@@ -19,8 +19,10 @@ import (
 type verificationState struct {
 	isUnverified, isOutOfSpace bool
 	// sentExactGrant is one more than the ExactGrantNumber that was last considered for it, or zero.
-	sentExactGrant   uint32
-	sentIncarnations [vdisk.ReplicaCount]uint64
+	sentExactGrant uint32
+	// sentSupersededGrant is one more than the last superseded grant that it was sent, or zero.
+	sentSupersededGrant uint32
+	sentIncarnations    [vdisk.ReplicaCount]uint64
 }
 
 // MergeStoreState adds the positions of a user's final state. grantNumber is zero, or the
@@ -148,7 +150,11 @@ func (m *Manager) reconcileVerification(g *group) {
 		if r.sentExactGrant != grantNumber+1 && m.config.IsDiskUnusedSince(d.Id, grantNumber) {
 			r.sentExactGrant, release.GrantNumber, release.ExactPosition = grantNumber+1, grantNumber, findPosition()
 		}
-		if release.ExactPosition != nil || r.sentIncarnations != abandoned {
+		// Only restored records have given a provisional number. With a usable quorum, the replica can do without its owner's position.
+		if number, isProvisional := m.config.GetSupersededGrant(d.Id); d.MayLackRecoveries && !isProvisional && r.sentSupersededGrant != number+1 && !g.hasUsableQuorum() {
+			r.sentSupersededGrant, release.SupersededGrants = number+1, &nodepb.SupersededGrants{DiskId: d.Id, GrantNumber: number}
+		}
+		if release.ExactPosition != nil || release.SupersededGrants != nil || r.sentIncarnations != abandoned {
 			r.sentIncarnations, release.AbandonedIncarnations = abandoned, slices.DeleteFunc(slices.Clone(abandoned[:]), func(value uint64) bool { return value == 0 })
 			m.queueOwnerRelease(r, release)
 		}
