@@ -1,25 +1,26 @@
-# A test of the fixes to restores, disk lists and snapshot manifests
+# Test of the fixes around restores
 
-A model tester ran the daemons as separate processes on three cores. Guests were stand-ins unless stated.
+A tester (a model) ran these on real processes, on a machine under heavy load.
 
-| Run | Size | Result |
-|---|---|---|
-| Random imports, growths, snapshots with reused names, clones, attachments, migrations, deletions, store removals and wipes, with backups also during commands. Restores with up to two late hosts and two late store nodes, and deletions and starts meanwhile | 55 restores in 4 runs. Two runs began on 0.4.0, upgraded in a random order, and restored a backup of 0.4.0 | Each VM ran, and each disk and snapshot had its contents and size. A fifth run stopped at a restored open attempt, which ends by itself after 15 s. |
-| Hot-plugs, growths and migrations of two Linux guests in QEMU, with restores and a late host | 1 run of 330 s | The guests and the records had the expected disks. |
-| Growths beside migrations, starts and snapshots, while store nodes were killed or paused | 336 growths, 205 migrations, 175 starts, 194 snapshots | No command failed. |
-| Snapshots and migrations while one of three leaders and a store node were killed or paused, then a restore | 306 snapshots, 158 migrations | No command failed, and exactly the 40 undeleted snapshots returned. |
-| 448 later snapshots, 32 of them of 16 disks, with one store node absent | 2 restores | All were ready within 4 s. |
-| Adoption of VMs whose migration's source is dead | 1 run | Adopted. |
-| The earlier scripts of these bugs | 1 run each | They pass, two of them as copies: one detaches no first disk, and one also cuts off the other store nodes for `host confirm-down`. |
+| Case | Result |
+|---|---|
+| Two restores of one backup with `disk recover`, a return of the nodes in random order, and a third restore | Held in 5 runs, and in 4 with a guest |
+| The same from a backup of 0.4.0 | [Lost the later recovery](../bugs/store/old-backup-leaves-recoveries-unordered.md). Held in 4 runs since the fix, and with a first recovery by 0.4.0. Open beside a connected host of 0.4.0 |
+| The same with reversed recovery times, in a patched build | [The earlier one wins](../bugs/store/recovery-reuses-generation.md), also under a running guest. Open |
+| A rejoin under kills, pauses and migrations, also after a deletion by 0.4.0, and as a recovery's only survivor | Held in 7 runs. `drainless check` passed the two with a guest |
+| A first disk that 0.4.0 replaced, on a paused host that the backup lacks | The start waits. 0.4.0 runs the VM twice |
+| UEFI variables on a disk that 0.4.0 created after a backup of 0.3.0, under QEMU | Kept |
+| 13 commands after a plain restore, with a removed host, or with a dead and restarted store nodes | None took over 3 s. Beside a paused store node, the first cold start under a backup of 0.4.0 took 11 s |
+| A VM's snapshot that is pending while its record takes another disk | Refused |
+| A saved image that is reported while the records are closed | Restored |
+| Random commands around 15 restores, one of a backup of 0.4.0 | Held |
+| 25 earlier reproductions | 22 passed. One detaches a first disk, and one upgrades from 0.3.0, which are now refused. The one of a large fleet's power cut timed out on two busy cores |
+| `TestRandomCallsAndRestores` (simulated) | Seeds 4,300,000 to 4,319,999 passed at afc2cef3, and 4,320,000 to 4,324,999 at d0781d35 |
 
-Found: `restored-tombstone-deletes-revived-disk`, `second-restore-swaps-snapshot-names` and `dead-store-timeout-allows-deletion`, in journal/bugs/controller.
+**Changed tests.** None is looser: those of two recoveries, of backups of 0.4.0, of a restored snapshot's trust, of a cut without a quorum, of a minority's deletion, of stop markers, of a given-up controller, of an external etcd, of a queued clone, and the generator's remedy.
 
-**Changed tests.** Those of the disk lists, snapshots, K30, `vm start-lost`, `checkQuiescence`, the simulation's settings and snapshots, and the joint rollback are as strict as before. `TestRunningVMHasTheRecordedLimitAfterARestore` had lost its check after a migration, which is back. The changes to `simhost` were not read.
+**Leads without a run.**
 
-**Leads.** Three were [shown and fixed](../bugs/controller/former-replicas-revive-deleted-snapshot.md).
-- By its code, a controller whose clock is behind at a confirmation can have its records closed again by a late store node. That costs a second confirmation and no answer: the node's term cannot be told from that of a later generation, which must close them.
-
-**Not tried.**
-- Manifests on full store nodes, libvirt domains and UEFI guests across a restore, and a panic of the leader on real processes.
-
-**Seen.** A paused leader that resumes logs "the records were rolled back" for a store node of the next term. Clients retried, and the records stayed open.
+- The drop of a damaged replica's cut was only read.
+- A connected store node that never answers a survey would hold every cold start under a backup of 0.4.0, and the reason does not name it.
+- A third recovery has a higher generation than an abandoned one, which then no longer counts as abandoned when a repair searches former replicas.
