@@ -13,6 +13,9 @@ and [slow-third-hosts-refuse-a-move](../bugs/network/slow-third-hosts-refuse-a-m
 - A patched host that was cordoned or drained for its reboot, also across a failover, or whose agent restarted, was no suspect. One that crashed was.
 
 **Repetitions.** The seven new tests of `test/network`, and the four tests of shared machines and that of the upgrade in `test/waves`, ran ten times on two busy cores. One run failed, which is the last find above.
+After the fix, the test of verdicts and the new one of slow third hosts each failed once in 20 runs. Both failures fell within the same three minutes, in which all parallel tests logged nothing for 45 s and then for 97 s,
+and a migration in another network namespace hung too. The cause is probably the kernel's global lock for link changes on the shared machine, where a single change later took 4 s. That is not proven.
+Of the 35 scripts of earlier finds in waves, 34 passed. One timed out in that batch, and passed alone.
 
 **Changed tests.** `TestWaveResultUnderRandomOperations` is stricter with an attempt timeout of an hour: that exceeds the model's own 10 minutes, so no timeout can end a stuck wave for it.
 The 20 s had expired in only 2 attempts of 400 seeds, and other tests cover that path. Seeds 900000 to 901499 pass with both values.
