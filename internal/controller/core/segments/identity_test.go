@@ -2,6 +2,7 @@ package segments_test
 
 import (
 	"cmp"
+	"errors"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -248,4 +250,26 @@ func TestAdmissionAfterARestoreIsCorrectedOnceTheRunningCopyReports(t *testing.T
 	c.SetReachable(c.Hosts[1], true)
 	c.WaitUntil("the node gets a correction", func() bool { return correction != nil })
 	require.True(t, proto.Equal(&nodepb.SupersededGrants{DiskId: c.GetFirstDisk().Id, GrantNumber: runningGrantNumber - 1}, correction))
+}
+
+func TestAdmissionCanBeCorrectedIfAWronglyConfirmedHostKeepsItsVM(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.WaitForRedundancy()
+	runningGrantNumber, backup := c.GetVM("vm").GrantNumber, c.TakeSnapshot()
+	c.ConfirmRunningHostDown(c.Hosts[0])
+	c.Hosts[1].Kill()
+	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm", Host: "host-1"})
+	c.Sleep(100 * time.Millisecond)
+	admission := admitUnverifiedReplica(c)
+	c.RestoreEtcd(backup)
+	c.ReconnectHost(c.Hosts[0])
+	require.Equal(t, runningGrantNumber, c.WaitForVMState("vm", apiv1.VmState_VM_STATE_RUNNING).GrantNumber)
+	var violation error
+	for _, superseded := range admission.SupersededGrants {
+		if superseded.GrantNumber >= runningGrantNumber && !superseded.IsProvisional {
+			violation = errors.New("the node refuses the owner's position until it restarts")
+		}
+	}
+	knownissue.ExpectFailure(t, "forgotten-start-supersedes-running-owner", violation)
 }
