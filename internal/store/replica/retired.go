@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 
 	"drainless/internal/platform/buffer"
 	"drainless/internal/rpc/vdisk"
@@ -12,6 +13,9 @@ import (
 
 // A learner that must start its copy again may have the last intact copy of a version. So its earlier data stays
 // under the engine's retired key until the copy ends. Each copied block frees its predecessor, so that needs no space.
+
+// chunkListingCost is the number of blocks that restoreRetiredChunk counts for listing one chunk.
+const chunkListingCost = 4
 
 // listSalvageKeys returns the keys other than key that may have versions of its segment.
 func listSalvageKeys(key engine.SegmentKey) []engine.SegmentKey {
@@ -53,28 +57,30 @@ func (s *segment) isRestoringRetiredBlocks() bool {
 	return s.hasRetiredBlocks && s.getRole() == eligibility.RoleSeed
 }
 
-// restoreRetiredChunk moves back the intact settled data of one chunk. A zero range may stand for a block that
+// restoreRetiredChunk moves back about one chunk's worth of intact settled data. A zero range may stand for a block that
 // freeRetiredBlocks has freed, so it is left out, like a chunk with unreadable index pages.
 func (s *segment) restoreRetiredChunk() error {
-	for s.isRestoringRetiredBlocks() {
+	for cost := uint64(0); cost < engine.ChunkBlocks && s.isRestoringRetiredBlocks(); cost += chunkListingCost {
 		extents, nextChunk, listErr := s.node.engine.ListChanges(s.key.GetRetired(), vdisk.Version{}, vdisk.Version{Epoch: math.MaxUint64}, s.nextRetiredChunk)
-		if len(extents) > 0 && listErr == nil {
-			if err := s.restoreRetiredData(getChunkStart(getChunk(extents[0].FirstBlock))); err != nil {
+		if extents = slices.DeleteFunc(extents, func(extent engine.Extent) bool { return extent.IsZero }); len(extents) > 0 && listErr == nil {
+			firstBlock, endBlock := uint64(math.MaxUint64), uint64(0)
+			for _, extent := range extents {
+				firstBlock, endBlock = min(firstBlock, extent.FirstBlock), max(endBlock, extent.FirstBlock+uint64(extent.BlockCount))
+			}
+			if err := s.restoreRetiredData(firstBlock, int(endBlock-firstBlock)); err != nil {
 				return err
 			}
+			cost += endBlock - firstBlock
 		}
 		if s.nextRetiredChunk = nextChunk; nextChunk == 0 {
 			s.deleteRetiredBlocks()
-		}
-		if len(extents) > 0 {
-			break
 		}
 	}
 	return nil
 }
 
-func (s *segment) restoreRetiredData(firstBlock uint64) error {
-	blocks, data := make([]engine.Block, engine.ChunkBlocks), buffer.Get(engine.ChunkBlocks*vdisk.BlockBytes)
+func (s *segment) restoreRetiredData(firstBlock uint64, blockCount int) error {
+	blocks, data := make([]engine.Block, blockCount), buffer.Get(blockCount*vdisk.BlockBytes)
 	defer data.Release()
 	s.node.engine.BeginRead(s.key.GetRetired(), engine.ViewSettled, firstBlock, blocks, data.Bytes).Finish()
 	for index, block := range blocks {

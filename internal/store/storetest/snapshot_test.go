@@ -335,6 +335,36 @@ func TestGenerationHasTheRetiredBlocksOfItsSeed(t *testing.T) {
 	}
 }
 
+func TestSeedSkipsTheTrimmedChunksOfItsRetiredBlocks(t *testing.T) {
+	const chunkCount = 2 * uint64(scriptTimeout/replica.TickInterval)
+	const lastBlock, middleBlock = chunkCount*engine.ChunkBlocks - 1, chunkCount/2*engine.ChunkBlocks + 7
+	f := newCustomFixture(t, storetest.Config{}, lastBlock+1, lastBlock+1)
+	o := f.coldStart("a")
+	for block := uint64(0); block < lastBlock; block += vdisk.MaxZeroBlocks {
+		f.waitFor(f.submit(o, newWrite(block, int(min(vdisk.MaxZeroBlocks, lastBlock-block)), 0)))
+	}
+	f.write(o, middleBlock, 3)
+	f.overwriteSnapshot(o)
+	f.write(o, middleBlock+1, 4)
+	f.write(o, lastBlock, 5)
+	f.RunFor(3 * quietPeriod)
+	f.hold(func(packet *storetest.Packet) bool { return packet.Message.Kind == wire.KindPullSettled })
+	f.Nodes[2].Crash()
+	require.NoError(t, f.Nodes[2].FileSystem.Remove("superblock"))
+	f.Nodes[2].Start()
+	f.waitUntil(func() bool { return f.Nodes[2].Engine.GetLiveBytes(f.disk.GetKey(0).GetRetired()) > 0 })
+	o.host.Crash()
+	f.wipeNode(0)
+	f.wipeNode(1)
+	f.recoverSegment(0b001, 2, 0, 1)
+	f.resumeRepair()
+	f.waitForRebuild()
+	o = f.coldStart("b")
+	f.requireEveryPairReads(o, 0, 2)
+	f.requireEveryPairReads(o, middleBlock, 3, 4)
+	f.requireEveryPairReads(o, lastBlock, 5)
+}
+
 func TestDiscardedBlocksCountAsHeldByTheirSnapshot(t *testing.T) {
 	f := newFixture(t)
 	o := f.coldStart("a")

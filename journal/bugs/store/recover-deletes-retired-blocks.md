@@ -6,7 +6,7 @@
 
 **Cause.** The earlier data was under the retired key, which a replica deletes when it votes.
 
-**Fix.** Such a seed first moves its settled, intact data back, one chunk per tick, and meanwhile neither votes nor is copied. A later version stays. Each block frees its predecessor, and a restart repeats the pass.
+**Fix.** Such a seed first moves its settled, intact data back, about 4 MiB per tick, and meanwhile neither votes nor is copied. A later version stays. Each block frees its predecessor, and a restart repeats the pass.
 
 Zero ranges are not moved back: the copy frees a retired block by zeroing it, so a zero range does not prove a discard. Discarded blocks therefore fail until they are overwritten. Retired unsettled writes are left out too, since a later seal may have voided them.
 
