@@ -1,37 +1,19 @@
 # Test of the store's fixes
 
-A model that had not written them ran the real programs as separate processes, on four shared cores.
+A model that had not written the fixes tested them on real processes, with 4 CPUs of a busy machine.
 
-## Found, and fixed
+**Found.** [recover-crawls-through-trimmed-chunks](../bugs/store/recover-crawls-through-trimmed-chunks.md), fixed, and [two-slow-nodes-keep-getting-reads](../bugs/store/two-slow-nodes-keep-getting-reads.md), open.
 
-- [lost-chunk-over-discard-reads-zeros](../bugs/store/lost-chunk-over-discard-reads-zeros.md)
-- [damaged-survivor-reads-zeros](../bugs/store/damaged-survivor-reads-zeros.md)
-- [overwrite-import-stops-at-bulk-limit](../bugs/store/overwrite-import-stops-at-bulk-limit.md)
-- [recover-waits-for-unnoticed-lost-chunk](../bugs/store/recover-waits-for-unnoticed-lost-chunk.md)
+**Held.** No lost or wrong block in any of these:
+- Reboots with up to tens of thousands of discards behind a write that waits on a full store, while store nodes were killed, frozen and cut off. One run had only new nodes, one a store node of 0.4.0, and one a host of 0.4.0.
+- 569,000 checked guest requests in three runs with wipes, rollbacks, corruption, power losses, migrations and snapshots. Two ran on nearly full nodes, one of those mixed with 0.4.0.
+- Rolling upgrades of nodes that 0.4.0 had filled: one with a large index, one at 95% inside a recovery of 0.4.0.
+- `disk recover` from the retired blocks of a node at 89%.
 
-## What held
+**Earlier scripts.** The store's 28 pass. Of the 12 for overload, 4 failed beside other tests on the same CPUs. Alone, two of those passed, and one had no slow request for 40 s after its scan, when the tester's timeout ended it.
+`bulk-writer-starves-precopy` failed 5 of 5 runs, and 3 of 4 before these fixes: pre-copy got 20 to 42 of 228 MiB/s. It needs a run on an idle machine.
 
-| Test | Result |
-|---|---|
-| The store's scripts, the four on the core and the three on collapsing reads, once each | All pass but `discards-grow-memory`, which is open |
-| The simulation, seeds 77,000,001 to 77,010,000, before the three fixes | 413,256 handoffs, no violation |
-| Random kills, pauses, cuts, wipes, rollbacks and corruption, with checked reads, snapshots, overlays and clones | 2.0 million requests in seven runs, no violation. One run was a rolling upgrade from 0.4.0, and four upgraded all store nodes at once |
-| An upgrade of a paged log with a file that 0.4.0 had found truncated | No wrong read or crash |
-| A lost range under writes, discards, snapshots, growth, moves, wipes, power losses and a second recovery | Every sampled read and exported block was as expected |
-| `disk recover` of four segments with five connected replicas each | It kept the latest writes, and needed no choice |
-| A short cut just before a migration | `store maintenance` is refused while the VM runs |
-| `store remove` with idle guests, also on hosts of 0.4.0 | 0.3 s, and 12 s beside a frozen agent |
-| An overwriting import on nodes that are 85% full, after its fix | It completes |
-| Reads of 1 MiB with one node limited to 200 Mbit/s, one run each | 19% more reads than 0.4.0, but a slowest one of 1.06 s instead of 0.42 s |
+**Changed tests.** Those of `internal/store` and `test/storage` are as strict as before, with two notes. `TestSeedReportsOnlyTheLostIndexPagesThatBlockItsGeneration` accepts a second recovery, which its predecessor counted as the bug. `TestStopMarkIsKeptAndRefusesEarlierGrants` left with the protocol of 0.3.0.
 
-## Changed tests
-
-The two tests that asserted zeros, the one on an abandoned voter and the export's test are as strict as before, or stricter. `requireAccounting` skips only a load whose result had no entry to check. The search for `drop-fence-copy` must still find the same violation.
-
-## Leads
-
-- If a VM stops just after a short cut and a migration, the lagging replica counts as healthy for 2 s, and `store maintenance` releases a peer. Seen once. [Fixed](../bugs/store/lagging-replica-is-healthy-after-migration.md).
-- A clone of a snapshot with a lost range retries instead of failing at once. By the code it gives up after two minutes.
-- `--from` applies to all segments, so a choice among one segment's replicas may exclude another's survivor. [Fixed](../bugs/store/choice-of-survivors-applies-to-all-segments.md).
-- Index pages that are unreadable only during the first start after the upgrade may keep the repair of a 0.4.0 log from running. [Shown and fixed](../bugs/store/unreadable-index-skips-upgrade-repair.md).
-- Latency and packet loss on one node were not tested, since the kernel has no `netem`.
+**Only read, not run.** `--from SEGMENT:NAME`, hot-plug on a full store, the estimate of `store remove`, and unreadable index pages at the upgrade.
+**Leads.** A seed above 92% may have no space to take its retired blocks back. A catch-up that is repeated without a gap may keep the other peer's from starting.
