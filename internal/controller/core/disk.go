@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,6 +17,9 @@ import (
 )
 
 const maxDiskBytes = 64 << 40
+
+// firstVerificationTimeout is the age up to which a disk's unverified replicas are no outage.
+const firstVerificationTimeout = 3 * time.Second
 
 type disk struct {
 	*segments.Disk
@@ -116,13 +120,19 @@ func (d *disk) buildView() *apiv1.Disk {
 	return view
 }
 
+// isInFirstVerification reports whether d is new, and waits only for the verification that a store node
+// which has ever restarted needs for each new replica. The node may report the replica before that.
+func (c *Core) isInFirstVerification(d *disk) bool {
+	return c.clock.Now().Sub(time.Unix(0, d.CreateUnixNs)).Abs() < firstVerificationTimeout && d.IsVerifying()
+}
+
 // describeDiskWait returns why the requests of a running or starting VM wait, or "".
 func (c *Core) describeDiskWait(v *vm) string {
 	if !c.isWarm || !v.IsActive && v.Start == nil {
 		return ""
 	}
 	for _, d := range v.disks {
-		if reason := d.DescribeWait(); reason != "" {
+		if reason := d.DescribeWait(); reason != "" && !c.isInFirstVerification(d) {
 			return reason
 		}
 	}

@@ -62,7 +62,7 @@ func (c *Core) AttachDisk(request *apiv1.AttachDiskRequest) (Query[*apiv1.Vm], e
 		}
 		if !v.IsActive {
 			v.grants.AdmitDisk(vmPermit, diskPermit, d.ledger)
-		} else if reason := d.DescribeFenceWait(); reason != "" {
+		} else if reason := d.DescribeFenceWait(); reason != "" && !c.isInFirstVerification(d) {
 			return apicall.NewStateError("%s", reason)
 		} else if err := v.grants.AdmitDiskWhileRunning(vmPermit, diskPermit, d.ledger); err != nil {
 			return err

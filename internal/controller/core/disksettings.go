@@ -28,7 +28,7 @@ func (c *Core) UpdateDisk(request *apiv1.UpdateDiskRequest) (Query[*apiv1.Disk],
 		if err != nil {
 			return 0, err
 		}
-		if err := cmp.Or(d.checkLimits(request), d.checkGrowth(request.SizeBytes), c.storage.CheckGrowthLayout(d.Disk, request.SizeBytes)); err != nil {
+		if err := cmp.Or(d.checkLimits(request), d.checkGrowth(c, request.SizeBytes), c.storage.CheckGrowthLayout(d.Disk, request.SizeBytes)); err != nil {
 			return 0, err
 		}
 		if request.SizeBytes != nil && *request.SizeBytes != d.SizeBytes {
@@ -73,7 +73,7 @@ func (d *disk) checkLimits(request *apiv1.UpdateDiskRequest) error {
 }
 
 // checkGrowth accepts a nil sizeBytes.
-func (d *disk) checkGrowth(sizeBytes *uint64) error {
+func (d *disk) checkGrowth(c *Core, sizeBytes *uint64) error {
 	switch {
 	case sizeBytes == nil || *sizeBytes == d.SizeBytes:
 	case *sizeBytes%vdisk.BlockBytes != 0 || *sizeBytes > maxDiskBytes:
@@ -84,7 +84,7 @@ func (d *disk) checkGrowth(sizeBytes *uint64) error {
 		return apicall.NewStateError("disk %q has an import or clone that has not completed", d.Name)
 	case d.vm != nil && d.vm.Spec.GetLibvirt() != nil && d.vm.mayUseDisks():
 		return apicall.NewStateError("libvirt runs VM %q; disk %q can grow once it has stopped", d.vm.Spec.Name, d.Name)
-	case d.DescribeWait() != "":
+	case d.DescribeWait() != "" && !c.isInFirstVerification(d):
 		return apicall.NewStateError("%s", d.DescribeWait())
 	}
 	return nil
@@ -93,7 +93,9 @@ func (d *disk) checkGrowth(sizeBytes *uint64) error {
 // checkSettingsApplied reports whether d has sizeBytes, and its guest the settings. An error leaves them pending.
 func checkSettingsApplied(c *Core, d *disk, sizeBytes uint64) (bool, error) {
 	if d.SizeBytes < sizeBytes {
-		if reason := d.DescribeWait(); reason != "" && c.isWarm {
+		if c.isInFirstVerification(d) {
+			c.clock.Schedule(c.clock.Now().Add(firstVerificationTimeout), func() { c.config.Sink.Notify(Topic{DiskID: d.Id}) })
+		} else if reason := d.DescribeWait(); reason != "" && c.isWarm {
 			return false, status.Errorf(codes.Aborted, "%s; the disk grows once it has one", reason)
 		}
 		return false, nil

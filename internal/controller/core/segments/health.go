@@ -83,6 +83,20 @@ func (d *Disk) DescribeFenceWait() string {
 	return ""
 }
 
+// IsVerifying reports whether a segment of d waits, and each one that does has all its voters able to write once they are verified.
+func (d *Disk) IsVerifying() (isVerifying bool) {
+	for _, g := range d.groups {
+		if !g.isWaiting {
+			continue
+		}
+		if g.countVoters(func(r *replica) bool { return r.canWrite() || r.isUnverified && r.isVoting() && r.store.canWrite() }) < vdisk.ReplicaCount {
+			return false
+		}
+		isVerifying = true
+	}
+	return isVerifying
+}
+
 func (s *Store) isResponsive() bool {
 	return s.isPresent() && !s.isSlow && !s.isFlapping && !s.isUnreachable && s.heartbeat.GetDiskError() == ""
 }
