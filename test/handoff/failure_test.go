@@ -97,6 +97,18 @@ func TestFrozenHostIsNotConfirmedDown(t *testing.T) {
 	requireRefusedConfirmation(t, c, "its agent is frozen")
 }
 
+func TestHostWhoseFrozenAgentDiesDuringTheCheckIsNotConfirmedDown(t *testing.T) {
+	c := clustertest.StartLoaded(t, cluster.Config{})
+	host := c.GetNode("host-0")
+	require.NoError(t, host.Signal(syscall.SIGSTOP))
+	requireRefusedConfirmation(t, c, "its agent is frozen")
+	// The leader then still waits for the handshake, and its first queries are over. Any other time must be refused too.
+	kill := time.AfterFunc(1700*time.Millisecond, host.Kill)
+	defer kill.Stop()
+	_, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
+	require.ErrorContains(t, err, "is not down")
+}
+
 // requireRefusedConfirmation repeats the command until the store nodes have read the last requests of host-0.
 func requireRefusedConfirmation(t *testing.T, c *clustertest.LoadedFixture, expectedCause string) {
 	c.WaitUntil("host-0 is disconnected", func() bool { return !c.GetVM(clustertest.VMName).IsHostConnected })

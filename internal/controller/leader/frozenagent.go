@@ -26,10 +26,12 @@ func (s *Service) checkHostAddress(ctx context.Context, hostName, address string
 	go func() { hasGuests <- presence.Probe(ctx, address, hostName) }()
 	agentResult := make(chan error, 1)
 	go func() { agentResult <- s.checkAgentUnreachable(ctx, hostName, address) }()
-	if err := cmp.Or(s.checkAgentNotFrozen(ctx, hostName, address), <-agentResult); err != nil {
+	hasConnected, err := s.checkAgentNotFrozen(ctx, hostName, address)
+	if err := cmp.Or(err, <-agentResult); err != nil {
 		return err
 	}
-	if <-hasGuests {
+	// An agent may have died during its handshake, and only then does its launcher answer.
+	if <-hasGuests || hasConnected && presence.Probe(ctx, address, hostName) {
 		return apicall.NewStateError("host %s is not down: its guests still run without their agent; start the agent, or power the host off first", hostName)
 	}
 	return ctx.Err()
@@ -48,17 +50,17 @@ func (s *Service) checkAgentUnreachable(ctx context.Context, hostName, address s
 }
 
 // checkAgentNotFrozen fails if the host's kernel accepts a connection to address, and no process answers on it.
-func (s *Service) checkAgentNotFrozen(ctx context.Context, hostName, address string) error {
+func (s *Service) checkAgentNotFrozen(ctx context.Context, hostName, address string) (hasConnected bool, err error) {
 	socket, err := (&net.Dialer{Timeout: agentDialTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
-		return ctx.Err()
+		return false, ctx.Err()
 	}
 	defer socket.Close()
 	if err = socket.SetDeadline(time.Now().Add(agentHandshakeTimeout)); err == nil {
 		err = tls.Client(socket, s.Credentials.NewClientTLSConfig(pki.RoleHost, hostName)).HandshakeContext(ctx)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return apicall.NewStateError("host %s is not down: %s accepts connections and does not answer, so its agent is frozen; restart the agent or power the host off first, or stop the proxy or other program that has this address", hostName, address)
+		return true, apicall.NewStateError("host %s is not down: %s accepts connections and does not answer, so its agent is frozen; restart the agent or power the host off first, or stop the proxy or other program that has this address", hostName, address)
 	}
-	return ctx.Err()
+	return true, ctx.Err()
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"drainless/internal/platform/clock"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	queryPrefix, answerPrefix = "drainless presence of ", "drainless runs "
 	maxDatagramBytes          = 512
 	queryCount, queryInterval = 5, 300 * time.Millisecond
+	// maxRefusalCount gives a launcher time to listen after the exit of its agent.
+	maxRefusalCount = 2
 )
 
 // Listen shares address with the other processes of this user that answer for the host.
@@ -80,11 +84,16 @@ func Probe(ctx context.Context, address, hostName string) bool {
 	}
 	defer socket.Close()
 	datagram := make([]byte, maxDatagramBytes)
-	for ctx.Err() == nil {
-		if _, err := socket.Write([]byte(queryPrefix + hostName)); errors.Join(err, socket.SetReadDeadline(time.Now().Add(queryInterval))) != nil {
-			return false
+	for refusalCount := 0; ctx.Err() == nil; {
+		_, err := socket.Write([]byte(queryPrefix + hostName))
+		var length int
+		if err = errors.Join(err, socket.SetReadDeadline(time.Now().Add(queryInterval))); err == nil {
+			length, err = socket.Read(datagram)
 		}
-		if length, err := socket.Read(datagram); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if errors.Is(err, unix.ECONNREFUSED) && refusalCount < maxRefusalCount {
+			refusalCount++
+			_ = clock.Sleep(ctx, queryInterval) // The loop checks ctx.
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return string(datagram[:length]) == answerPrefix+hostName
 		}
 	}
