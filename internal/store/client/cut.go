@@ -94,6 +94,7 @@ type PendingCut struct {
 
 // CutDisks takes one crash-consistent cut across attachments of one Client, and supersedes their unconfirmed ones.
 // The snapshot has exactly the writes that have been submitted. It drains nothing, and takes constant time per segment.
+// A repetition of the latest snapshot returns its cut, and that of an earlier one fails.
 func CutDisks(snapshot vdisk.SnapshotID, attachments ...*Attachment) (*PendingCut, error) {
 	attachments = slices.SortedFunc(slices.Values(attachments), func(a, b *Attachment) int { return cmp.Compare(a.id, b.id) })
 	pending := &PendingCut{snapshot: snapshot}
@@ -105,10 +106,26 @@ func CutDisks(snapshot vdisk.SnapshotID, attachments ...*Attachment) (*PendingCu
 		}
 		pending.sessions = append(pending.sessions, a.session)
 	}
+	// An id names one cut: a replica that drops a second one, which a peer lacks, would drop the first with it.
+	if !slices.ContainsFunc(pending.sessions, func(s *session) bool { return s.snapshot != snapshot }) {
+		return pending, nil
+	}
+	if index := slices.IndexFunc(attachments, func(a *Attachment) bool { return a.hasCut(snapshot) }); index >= 0 {
+		return nil, fmt.Errorf("%w: disk %s already has a cut of snapshot %s", ErrCutInterrupted, attachments[index].grant.Disk, snapshot)
+	}
 	for _, s := range pending.sessions {
 		s.takeCut(snapshot)
 	}
 	return pending, nil
+}
+
+func (a *Attachment) hasCut(snapshot vdisk.SnapshotID) bool {
+	for index := range a.segments {
+		if slices.ContainsFunc(a.segments[index].cuts, func(cut vdisk.Cut) bool { return cut.Snapshot == snapshot }) {
+			return true
+		}
+	}
+	return false
 }
 
 // explainCutRefusal returns "" once every write that is part of the disk's state has a version in the session's epoch, or is settled.
