@@ -156,6 +156,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A stop mark on a minority killed a later boot](bugs/controller/minority-stop-mark-kills-running-vm.md)
 - [A controller that moved with its data never rejoined after 1,000 writes](bugs/controller/moved-controller-never-rejoins.md)
 - [One number that was not finite broke every JSON list of VMs](bugs/controller/nan-breaks-json-lists.md)
+- [Commands said that a new disk had no quorum](bugs/controller/new-disk-reports-no-quorum.md)
 - [A restart of every node hid a controller's rollback](bugs/controller/node-restart-hides-controller-rollback.md)
 - [Nodes used up a controller's descriptors, and etcd exited](bugs/controller/nodes-exhaust-descriptors.md)
 - [Nodes followed a controller that had lost its records](bugs/controller/nodes-follow-controller-with-lost-records.md)
@@ -274,6 +275,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A completed import stayed incomplete after a restore](bugs/images/completed-import-stays-incomplete.md)
 - [A completed import or restore exited with 1](bugs/images/completed-restore-exits-with-one.md)
 - [An export of a half-imported disk replaced a good image](bugs/images/export-of-incomplete-disk-replaces-image.md)
+- [Commands could write no file without /proc](bugs/images/files-need-proc.md)
 - [An image that changed during its import gave a corrupt disk](bugs/images/image-changed-during-import.md)
 - [An import returned before its third replicas had the data](bugs/images/import-returns-before-third-replica.md)
 - [An import that fitted was refused](bugs/images/import-that-fits-is-refused.md)
@@ -288,6 +290,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An image that was written through a mapping gave a mixed disk](bugs/images/mapped-image-changes-during-import.md)
 - [Multipart user data with a "From " line was refused](bugs/images/mime-user-data-with-envelope-is-refused.md)
 - [A failed export left neither the old nor the new one restorable](bugs/images/overwrite-on-full-file-system.md)
+- [A power loss dropped a finished export on ext4 without a journal](bugs/images/power-loss-drops-unsynced-link.md)
 - [An image that ended before its tables was imported as zeros](bugs/images/qcow2-without-l1-table-imports-zeros.md)
 - [Repeating an export could break the overlays on it](bugs/images/repeated-export-breaks-later-overlays.md)
 - [The first file of a segmented DMG was imported with wrong data](bugs/images/segmented-dmg-is-imported.md)
@@ -367,6 +370,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A rack without its uplink made healthy hosts `broken`](bugs/network/rack-fault-breaks-healthy-host.md)
 - [A reload ended a network program's `check`](bugs/network/reload-forgets-program-check.md)
 - [A wave passed a broken network if the other hosts were slow](bugs/network/slow-peers-hide-broken-network.md)
+- [Slow third hosts kept a guest on a broken source](bugs/network/slow-third-hosts-refuse-a-move.md)
 - [Taps changed the address of a bridge without an uplink](bugs/network/taps-change-bridge-address.md)
 - [A guest moved to a `broken` host if the network had been `unverified`](bugs/network/unverified-destination-is-not-rechecked.md)
 - [A wave passed a host that could create no tap](bugs/network/wave-passes-host-without-taps.md)
@@ -430,6 +434,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A migration lost the UEFI variables that were written during pre-copy](bugs/qemu/uefi-variables-lost-in-precopy.md)
 - [A guest with UTF-16 text in its memory migrated at 64 KiB per round trip](bugs/qemu/utf16-memory-slows-precopy.md)
 - [A guest lost its panic device on a host of 58714f6](bugs/qemu/visit-to-old-host-removes-panic-device.md)
+- [A BIOS guest that woke before its agent reacted missed every later hot-plug](bugs/qemu/woken-guest-misses-hot-plug.md)
 - [A woken guest shut itself down](bugs/qemu/woken-guest-powers-off.md)
 - [The agent could suspend a guest that had just woken](bugs/qemu/woken-guest-suspended-again.md)
 - [A QEMU guest that rewrote zero pages was throttled, or sent hundreds of rounds](bugs/qemu/zero-pages-stall-qemu-precopy.md)
@@ -459,6 +464,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A revoked serial number excluded a host of the next CA](bugs/security/revoked-serial-excludes-host-of-new-ca.md)
 - [Many revocations by serial number made a restore undo later ones](bugs/security/serial-revocations-do-not-survive-restore.md)
 - [A controller that waited for etcd audited no call](bugs/security/starting-controller-audits-nothing.md)
+- [A store node with a revocation redialed a slow controller without backoff](bugs/security/store-redials-slow-controller-without-backoff.md)
 - [A cluster without a disk or VM kept its revocations from the nodes](bugs/security/unused-cluster-keeps-revocations-from-nodes.md)
 - [A confined VMM could read its agent's key](bugs/security/vmm-reads-node-key.md)
 
@@ -489,6 +495,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An eviction made `store remove` fail for some seconds](bugs/store/eviction-refuses-removal.md)
 - [A failover forgot that a store node was slow or flapping](bugs/store/failover-forgets-unhealthy-store.md)
 - [A new boot completed a flush before it had fenced the old one](bugs/store/flush-completes-before-fence.md)
+- [A store node refuses the position of a wrongly confirmed host that keeps its VM (open)](bugs/store/forgotten-start-supersedes-running-owner.md)
 - [A log of four files on a full file system did not start](bugs/store/four-file-log-cannot-start.md)
 - [A full log may have no room for the checkpoint after a lost commit](bugs/store/full-log-cannot-checkpoint-after-loss.md)
 - [A full log that had lost its superblock could not start, or dropped intact commits](bugs/store/full-log-without-superblock.md)
@@ -531,8 +538,10 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Moves gave a healthy disk's quorum to nodes that its host could not reach](bugs/store/moves-leave-host-without-quorum.md)
 - [With three failure domains, a new node got half of its share](bugs/store/new-node-in-rack-gets-no-share.md)
 - [A rebuild waited for an old agent without saying so](bugs/store/old-agent-with-stopped-disk-blocks-rebuild.md)
+- [Under a backup of 0.4.0, a recovery that was given up still replaced the later one](bugs/store/old-backup-leaves-recoveries-unordered.md)
 - [The wait for a former replica of release 1396873 named no remedy that worked](bugs/store/old-former-replica-blocks-removal.md)
 - [A stopped disk waited for one absent node after 64 restarts of another](bugs/store/old-stopped-disk-waits-for-one-node.md)
+- [A node was released although another's packets did not reach an idle host](bugs/store/one-way-cut-gets-permit.md)
 - [An accepted `disk import --overwrite` overwrote a part of the disk and then failed at 80%](bugs/store/overwrite-import-stops-at-bulk-limit.md)
 - [Unaligned zero ranges behind a waiting replay filled the store nodes](bugs/store/partial-zeroes-bypass-replay-bound.md)
 - [Positions lost by order or merge, and an interrupted import](bugs/store/positions-lost-by-order-or-merge.md)
@@ -541,6 +550,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A read waited for a dead node after read errors had ended](bugs/store/read-waits-for-dead-node-after-read-errors.md)
 - [A rebuild ended as healthy without most of its data](bugs/store/rebuild-ends-without-data.md)
 - [A rebuild onto a slow disk kept the whole difference in memory](bugs/store/rebuild-memory-is-unbounded.md)
+- [`disk recover` spent one tick on each trimmed chunk of a survivor's retired blocks](bugs/store/recover-crawls-through-trimmed-chunks.md)
 - [`disk recover` deleted the data of a survivor that had just begun to copy again](bugs/store/recover-deletes-retired-blocks.md)
 - [`disk recover` discarded a connected learner that had the latest writes](bugs/store/recover-discards-learner.md)
 - [`disk recover` does not return if its survivor notices lost index pages only during the copy](bugs/store/recover-waits-for-unnoticed-lost-chunk.md)
@@ -553,6 +563,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A removal counted the space of nodes that cannot take its replicas](bugs/store/removal-counts-unusable-space.md)
 - [`store remove` waited in a cluster without space](bugs/store/removal-from-full-cluster-hangs.md)
 - [`store remove` waited if no replica fitted on nodes below 82%](bugs/store/removal-without-space-still-waits.md)
+- [A repeated command to cut made replicas drop a ready snapshot](bugs/store/repeated-cut-deletes-snapshot.md)
 - [A node that returned empty at a new address was replaced as unreachable](bugs/store/replaced-node-at-new-address-is-unreachable.md)
 - [A replayed partial write was merged into a later write](bugs/store/replayed-partial-write-mixes-block.md)
 - [An owner with a stopped disk verifies no replica that joined after the stop](bugs/store/replica-joined-after-disk-stop-stays-unverified.md)
@@ -561,6 +572,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A restart made a node forget its missing log files](bugs/store/restart-forgets-missing-blocks.md)
 - [Failed starts erased the evidence of a rollback](bugs/store/restart-loop-hides-rollback.md)
 - [`disk restore` ignored the size of the overlays](bugs/store/restore-of-overlay-fills-store.md)
+- [After a restore, a restarted store node refused the position of a running VM](bugs/store/restored-admission-supersedes-running-owner.md)
 - [Restored records confirmed the boot of a source that had forgotten a move](bugs/store/restored-controller-confirms-forgetful-source.md)
 - [A stall after a restore told the operator to start a controller](bugs/store/restored-stall-names-wrong-remedy.md)
 - [A start that found a lost commit and resumed a checkpoint let the next start reuse a live file](bugs/store/resumed-checkpoint-frees-live-file.md)
@@ -583,6 +595,8 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Transient read errors made a recovery overwrite intact blocks](bugs/store/transient-read-error-loses-blocks.md)
 - [A trim behind a waiting write made the next boot rewrite every trimmed MiB](bugs/store/trim-of-full-store-blocks-recovery.md)
 - [Two damaged pages discarded an acknowledged commit](bugs/store/two-damaged-pages-lose-write.md)
+- [Two voters that both miss more than 256 seals leave no quorum (open)](bugs/store/two-seal-gaps-leave-no-quorum.md)
+- [Reads queue on two slow links although the third node could send every payload (open)](bugs/store/two-slow-nodes-keep-getting-reads.md)
 - [An unknown snapshot kept its disk degraded](bugs/store/unknown-snapshot-keeps-disk-degraded.md)
 - [A move onto a node that accepted no connection never ended](bugs/store/unreachable-learner-is-never-abandoned.md)
 - [A replica that nothing could reach counted as healthy](bugs/store/unreachable-replica-is-healthy.md)
@@ -613,6 +627,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`wave acknowledge` returned a suspect to service](bugs/waves/acknowledge-clears-suspect.md)
 - [`wave acknowledge` did not end the wait for a reboot](bugs/waves/acknowledge-does-not-end-reboot-wait.md)
 - [`wave acknowledge` left a renamed machine released](bugs/waves/acknowledgement-misses-new-name.md)
+- [A host whose agent died during `host confirm-down` was confirmed while its guests ran](bugs/waves/agent-dies-during-confirmation.md)
 - [An agent's restart turned a stall from before the wave into a halt](bugs/waves/agent-restart-repeats-old-stall.md)
 - [A handoff at a barrier waits for a leader](bugs/waves/barrier-waits-for-a-leader.md)
 - [`host drain` waited for ever for a host that was confirmed down under an earlier leader](bugs/waves/confirmed-host-blocks-drain-after-failover.md)
@@ -623,20 +638,24 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A wave suspended the rebuild of a dead machine](bugs/waves/dead-machine-is-not-rebuilt.md)
 - [A deferred Hello counted as an absent node](bugs/waves/deferred-hello-halts-wave.md)
 - [The health check skipped the store](bugs/waves/done-host-cannot-reach-store.md)
+- [A drain exited with 0 before the check of a disconnected VM](bugs/waves/drain-ends-without-network-check.md)
 - [A drain gave up half a second before its host was safe](bugs/waves/drain-gives-up-before-its-permit.md)
 - [A drain disconnected every VM, and exited with 0](bugs/waves/drain-misses-disconnected-vm.md)
 - [A drain and a wave both exited with 0 after a loss](bugs/waves/drain-misses-lost-vm.md)
 - [`host drain` omitted the requests that its last migrations had delayed](bugs/waves/drain-omits-delayed-requests.md)
 - [`host drain` called an occupied host safe](bugs/waves/drain-reports-occupied-host-safe.md)
 - [A drain waited for a machine that could never be safe](bugs/waves/drain-waits-for-impossible-quorum.md)
+- [A drain waited 30 s for a VM that had moved again](bugs/waves/drain-waits-for-vm-that-moved-on.md)
 - [Two draining machines of one quorum were safe at once](bugs/waves/draining-hosts-both-safe.md)
 - [During the upgrade, a failed wave had no `problems`](bugs/waves/earlier-leader-hides-problems.md)
+- [An uncordon during a planned reboot made a patched host a suspect](bugs/waves/early-uncordon-makes-suspect.md)
 - [A new VM took a wave's reserved memory](bugs/waves/failover-frees-reservation.md)
 - [A failover hid a lost VM from its wave](bugs/waves/failover-hides-lost-vm.md)
 - [A failover made a healthy patched host a suspect](bugs/waves/failover-makes-healthy-host-suspect.md)
 - [A failover to an earlier release dropped a wave's guards](bugs/waves/failover-to-old-leader-drops-wave-guards.md)
 - [`host confirm-down` accepts a host whose agent is silent (fixed unless it is isolated)](bugs/waves/frozen-host-is-confirmed-down.md)
 - [A group's budget overflowed the leader's stack](bugs/waves/group-budget-overflows-leader-stack.md)
+- [Ctrl-C or a closed terminal ended the launcher, which hid the guests](bugs/waves/group-signal-ends-launcher.md)
 - [A VM that grew during a patch failed its former host](bugs/waves/grown-vm-fails-former-host.md)
 - [A halted wave finished by itself, and exited with 0](bugs/waves/halted-wave-exits-with-zero.md)
 - [The patch timeout killed a hook of a paused wave that had also halted](bugs/waves/halted-wave-kills-hook.md)
@@ -700,6 +719,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A host was safe before its VMMs had exited](bugs/waves/safe-before-vmm-exit.md)
 - [A host that was powered off as safe to reboot blocked cold starts](bugs/waves/safe-host-blocks-cold-starts.md)
 - [Two safe hosts withdrew each other](bugs/waves/safe-hosts-block-each-other.md)
+- [A host with several addresses was confirmed down while its guests ran](bugs/waves/second-address-hides-guests.md)
 - [A machine with two agents was reported safe](bugs/waves/second-agent-leaves-machine-safe.md)
 - [A second hook started before the first hook's reboot](bugs/waves/second-hook-before-reboot.md)
 - [A hook held up other hosts with the same machine id](bugs/waves/shared-machine-id-blocks-other-hosts.md)
@@ -909,17 +929,21 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Health and permits in the simulation's random runs](measurements/simulation-of-health-and-permits.md)
 - [A test of the fixes to the agent, exports and revocations](measurements/test-of-agent-and-tools-fixes.md)
 - [A test of the core at its limits](measurements/test-of-core-at-limits.md)
+- [Test of the fixes to exports, imports, clones and revocations](measurements/test-of-export-and-revocation-fixes.md)
 - [A test of the controller's changes for large fleets](measurements/test-of-fleet-fixes.md)
 - [A test of QEMU and libvirt guests at their limits](measurements/test-of-guests-at-limits.md)
+- [A test of the fixes to hosts: launchers, confirmations, late mounts and record rebuilds](measurements/test-of-host-fixes.md)
 - [A test of the fixes to libvirt domains and saved images](measurements/test-of-libvirt-fixes.md)
 - [A test of the operator's tools at their limits](measurements/test-of-operations-at-limits.md)
 - [Test of the overload fixes](measurements/test-of-overload-fixes.md)
 - [A test of the fixes to pauses, clones, zero runs and the start of attempts](measurements/test-of-pause-fixes.md)
+- [A test of the fixes to permits, drains and waves](measurements/test-of-permit-fixes.md)
 - [Test of the restart fixes](measurements/test-of-restart-fixes.md)
 - [A test of the later fixes of restores and restarts](measurements/test-of-restore-and-restart-fixes.md)
-- [A test of the fixes to restores, disk lists and snapshot manifests](measurements/test-of-restore-fixes.md)
+- [Test of the fixes around restores](measurements/test-of-restore-fixes.md)
 - [A test of the stamp, the frozen source, the frozen agent and the wait for voters](measurements/test-of-saved-image-fixes.md)
 - [Test of the store's fixes](measurements/test-of-store-fixes.md)
+- [A test of the upgrade, the controllers' fixes and the simulation's oracle](measurements/test-of-upgrade-and-controller-fixes.md)
 - [A test of the fixes to waves](measurements/test-of-waves-fixes.md)
 - [Tests failed under the race detector on a slow machine](measurements/tests-on-a-slow-machine.md)
 - [Where the time goes](measurements/time-breakdown.md)
