@@ -18,4 +18,7 @@ Disks that need over two thirds of a link, and have had an unbroken backlog for 
 
 **Result.** The guest moves in 9 to 10 s, in six runs of six. With the earlier test for a backlog, 2 of 17 runs were refused, on a machine with a load of about 100. The cause was not established.
 
+**Open again.** At 5fc082d9 the case failed 2 of 2 runs on a nearly idle machine. Pre-copy had 26 and 45 of 228 MiB/s, and the second run was refused with 2.8 MiB dirty per round.
+On a busy machine it failed 5 of 5, and 3 of 4 at 760d18aa. The pacer's tests still pass, so the cause is outside their model. It is not traced.
+
 **Tests.** `TestPrecopyKeepsAFifthOfTheLinkBesideABulkWriter` and `TestPrecopyTakesNoShareFromDisksThatNeedMostOfTheLink` in `internal/agent/pacer`.
