@@ -52,7 +52,8 @@ func (c *Copier) CopyUntilPaused(ctx context.Context, selfPause SelfPause) error
 			return err
 		}
 		// The estimate includes zero pages, so it is no reason to throttle a guest that Converge has accepted.
-		if uint64(c.policy.roundBytes) <= c.policy.getLinkBudgetBytes() {
+		// The zero pages that the last round has covered are a reason, since they would take as long in the pause.
+		if uint64(c.policy.roundBytes) <= c.policy.getLinkBudgetBytes() && uint64(c.policy.roundZeroBytes) <= c.policy.getBudgetBytes() {
 			dirtyBytes = min(dirtyBytes, getDirtyBytes())
 			continue
 		}

@@ -55,3 +55,15 @@ func TestZeroPagesCountTowardsTheBudgetByTheirTime(t *testing.T) {
 		})
 	}
 }
+
+func TestUndercountedRoundDoesNotPutManyZeroPagesInThePause(t *testing.T) {
+	const memoryBytes, zeroSetBytes = 1 << 30, 256 << 20
+	guest := &sparseGuest{}
+	guest.getDirtySet = func(int) (uint64, uint64) { return 4 << 10, uint64(zeroSetBytes * (1 - guest.throttle)) }
+	guest.isUndercounted = func(roundCount int) bool { return roundCount == 1 }
+	guest.maxThrottle, guest.dirtyBytes, guest.zeroBytes, guest.thresholdBytes = maxThrottle, 2<<20, memoryBytes, 256<<10
+	virtualtime.RunTest(t, func(t *testing.T) {
+		require.NoError(t, NewCopier(guest, guest, memoryBytes, selfPauseBudget).CopyUntilPaused(t.Context(), guest))
+	})
+	require.LessOrEqual(t, float64(guest.zeroBytes), scanBytesPerSecond*selfPauseBudget.Seconds())
+}
