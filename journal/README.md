@@ -437,6 +437,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A BIOS guest that woke before its agent reacted missed every later hot-plug](bugs/qemu/woken-guest-misses-hot-plug.md)
 - [A woken guest shut itself down](bugs/qemu/woken-guest-powers-off.md)
 - [The agent could suspend a guest that had just woken](bugs/qemu/woken-guest-suspended-again.md)
+- [A QEMU guest that rewrote many zero pages was paused with all of them](bugs/qemu/zero-pages-roll-back-precopy.md)
 - [A QEMU guest that rewrote zero pages was throttled, or sent hundreds of rounds](bugs/qemu/zero-pages-stall-qemu-precopy.md)
 - [A QEMU guest that rewrote zero pages was refused for a link that was not slow](bugs/qemu/zero-pages-understate-link.md)
 
@@ -944,6 +945,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A test of the stamp, the frozen source, the frozen agent and the wait for voters](measurements/test-of-saved-image-fixes.md)
 - [Test of the store's fixes](measurements/test-of-store-fixes.md)
 - [A test of the upgrade, the controllers' fixes and the simulation's oracle](measurements/test-of-upgrade-and-controller-fixes.md)
+- [A test of the fixes for QEMU and libvirt guests](measurements/test-of-virtualization-fixes.md)
 - [A test of the fixes to waves](measurements/test-of-waves-fixes.md)
 - [Tests failed under the race detector on a slow machine](measurements/tests-on-a-slow-machine.md)
 - [Where the time goes](measurements/time-breakdown.md)

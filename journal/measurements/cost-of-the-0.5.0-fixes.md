@@ -27,6 +27,7 @@ Each bug's entry has its own cost. These are the ones that a user can notice. Ex
 | [No crash in a save](../bugs/libvirt/save-in-paused-reconnect.md) | Libvirt hosts with QEMU 11.1, the only version that is tested there, need `--allow-unsafe-vmms`. |
 | Drains wait for the networks' verdicts | About 1.5 s at the end of a drain of VMs with NICs |
 | `host confirm-down` finds guests without an agent | One idle launcher per ended agent whose guests still run, and UDP from the controllers |
+| Zero pages are sent without data | A guest that clears hundreds of MiB pauses for 14 to 65 ms, against at most 13 on 0.4.0. |
 | Ejected disks stay out | Two QMP commands in the pause of a VM with a hot-plugged disk, and one failed attempt after an ejection |
 
 The new formats are `controller_records` 5, `grant` 4, `handoff_protocol` 4, `store_log` 6 and `store_metadata` 5.
