@@ -150,8 +150,8 @@ type host struct {
 	instance      vmm.Instance
 	uplink        port
 	name, address string
-	// directory is that of the guest's instance.
-	directory string
+	// directory is that of the guest's instance. The race detector sees no order between a transport's write and its peer's read.
+	directory atomic.Pointer[string]
 	config    network.Config
 	stopAgent func()
 	stream    vmm.Stream
@@ -191,7 +191,8 @@ func requireIsolation(t *testing.T) {
 
 // newHost returns a host that expects guests from "source".
 func newHost(t *testing.T, authority *pkitest.Authority, name string, connection network.Network) *host {
-	h := &host{fakeVMM: &fakeVMM{guest: port{t: t}}, name: name, directory: t.TempDir(), stream: fakeStream{}}
+	h := &host{fakeVMM: &fakeVMM{guest: port{t: t}}, name: name, stream: fakeStream{}}
+	h.directory.Store(new(t.TempDir()))
 	h.config = network.Config{
 		Host: name, Networks: map[string]network.Network{testnetwork.Name: connection},
 		Transport: transport.New(authority.Issue(pki.RoleHost, name), nil), Logger: slog.Default(),
@@ -199,7 +200,7 @@ func newHost(t *testing.T, authority *pkitest.Authority, name string, connection
 			if requestedID != attemptID || peerName != "source" {
 				return ""
 			}
-			return h.directory
+			return *h.directory.Load()
 		},
 		ReportNetworks:     func() {},
 		ReportPendingCheck: func(uint64, uint32) { h.isCheckPending.Store(true) },
@@ -240,7 +241,7 @@ func (h *host) startAgent(t *testing.T, protocolNames []string) {
 
 func (h *host) getVMMConfig(isIncoming bool) vmm.Config {
 	spec := &apiv1.VmSpec{Nics: []*apiv1.NicSpec{{Network: testnetwork.Name, MacAddress: guestAddress.String()}}}
-	return vmm.Config{Spec: spec, Directory: h.directory, IsIncoming: isIncoming}
+	return vmm.Config{Spec: spec, Directory: *h.directory.Load(), IsIncoming: isIncoming}
 }
 
 func (h *host) launchGuest(t *testing.T, isIncoming bool) (err error) {
@@ -275,7 +276,7 @@ func (h *host) migrate(t *testing.T, destination *host, precopy func()) {
 }
 
 func (h *host) getForwarder(t *testing.T) *network.Forwarder {
-	forwarder := h.driver.FindForwarder(h.directory)
+	forwarder := h.driver.FindForwarder(*h.directory.Load())
 	require.NotNil(t, forwarder)
 	return forwarder
 }

@@ -142,8 +142,8 @@ func TestUnconfirmedFramesAreCountedAsDropped(t *testing.T) {
 func TestOnlyTheSourceMayForward(t *testing.T) {
 	other, destination := startHosts(t, "other")
 	other.migrate(t, destination, func() {})
-	require.Nil(t, other.driver.FindForwarder(other.directory))
-	require.True(t, other.driver.LacksForwarding(other.directory, attemptID))
+	require.Nil(t, other.driver.FindForwarder(*other.directory.Load()))
+	require.True(t, other.driver.LacksForwarding(*other.directory.Load(), attemptID))
 }
 
 func TestIsolatedPortStaysIsolatedDuringAMigration(t *testing.T) {

@@ -175,7 +175,7 @@ func (m *reachabilityModel) checkMove(reached [][]int) {
 	hasMTU := m.getStatus(destinationIndex).Mtu >= m.getStatus(0).Mtu
 	isBeyondCut := m.isSourceBeyondCut(destinationIndex)
 	destination.instance.Close()
-	destination.directory = m.t.TempDir()
+	destination.directory.Store(new(m.t.TempDir()))
 	err := destination.launchGuest(m.t, true)
 	if err == nil {
 		err = source.tryMigration(m.t, destination.host, func(context.Context) {})

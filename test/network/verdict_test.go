@@ -108,7 +108,7 @@ func TestFramesAreForwardedFromATapWithARateLimit(t *testing.T) {
 	source.uplink.send(clientAddress, guestAddress, "request")
 	require.NoError(t, destination.instance.Resume(t.Context()))
 	destination.guest.requireReceived("request")
-	require.False(t, source.driver.LacksForwarding(source.directory, attemptID))
+	require.False(t, source.driver.LacksForwarding(*source.directory.Load(), attemptID))
 }
 
 func TestProgramCheckOutlastsTheAgent(t *testing.T) {
