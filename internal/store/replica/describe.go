@@ -6,7 +6,7 @@ import (
 	"drainless/internal/store/engine"
 )
 
-// descriptionRequest is answered once position is durable.
+// descriptionRequest is answered in the next heartbeat.
 type descriptionRequest struct {
 	id       uint64
 	segments []*segment
