@@ -114,6 +114,8 @@ func checkRandomDamage(t *testing.T, seed uint64) (lossCount int) {
 		hasUnreadableChunk := len(e.ListUnreadableChunks()) > 0
 		if hasUnreadableChunk {
 			maintainDespiteIndexErrors(t, e)
+			unreadableCount := requireAccountingOfDamagedIndex(t, e)
+			require.LessOrEqual(t, unreadableCount, len(e.ListUnreadableChunks()), "seed %d", seed)
 		} else {
 			runUntilIdle(t, e)
 			requireAccounting(t, e)

@@ -132,6 +132,7 @@ func TestLargeNodes(t *testing.T) {
 	c.logMemory("after the restart")
 
 	c.RunCommand("vm", "delete", "large", "--force")
+	c.requireLastWrites("large", "full-0")
 	measureInterval("deletion", func() {
 		usedBytes := c.GetStore(c.stores[0]).UsedBytes
 		c.RunCommand("disk", "delete", "full-0")
@@ -139,7 +140,6 @@ func TestLargeNodes(t *testing.T) {
 		time.Sleep(3 * *loadDuration) // All of 4 TiB takes minutes.
 	})
 	c.logMemory("during the deletion")
-	// A read-back of the large disk would take hours, since its guest tracks its writes in large ranges.
 	require.NoError(t, c.Stop())
 	report, err := check.Run(c.HistoryDirectory)
 	require.NoError(t, err)

@@ -215,6 +215,12 @@ func requireModel(t testing.TB, e *Engine, m model, blocks []uint64) {
 // requireAccounting recomputes the counters that the engine keeps incrementally.
 func requireAccounting(t testing.TB, e *Engine) {
 	t.Helper()
+	require.Zero(t, requireAccountingOfDamagedIndex(t, e), "chunks with unreadable index pages")
+}
+
+// requireAccountingOfDamagedIndex takes the page count of an unreadable chunk from its masks, and cannot check the owners of those pages.
+func requireAccountingOfDamagedIndex(t testing.TB, e *Engine) (unreadableCount int) {
+	t.Helper()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	var expected index
@@ -250,7 +256,13 @@ func requireAccounting(t testing.TB, e *Engine) {
 			var load pageLoad
 			load.addPages(chunkReference{s, c.index}, set, set.selectEntryPages())
 			e.loadPages(&load, PendingRead.Finish)
-			require.False(t, load.sets[0].hasFailed)
+			if load.sets[0].hasFailed {
+				for offset := range set.current.iterateOffsets() {
+					pageCount += int(encodeBool(!set.isZero(offset) && set.findMove(offset) == zeroLocation))
+				}
+				unreadableCount++
+				continue
+			}
 			load.sets[0].visitEntries(&set.current, nil, func(stored entry) {
 				require.Equal(t, stored.location == zeroLocation, set.isZero(stored.offset))
 				if stored.location != zeroLocation && set.findMove(stored.offset) == zeroLocation {
@@ -274,9 +286,10 @@ func requireAccounting(t testing.TB, e *Engine) {
 		return []int{x.livePageCount, x.indexPageCount, x.queuedWeight, x.memoryBytes, x.getCheckpointBytes()}
 	}
 	require.Equal(t, listCounters(&expected), listCounters(&e.index))
-	if len(e.index.detached)+len(e.index.resolveQueue) == 0 {
+	if len(e.index.detached)+len(e.index.resolveQueue)+unreadableCount == 0 {
 		requireNoOtherOwners(t, e, isClaimed)
 	}
+	return unreadableCount
 }
 
 func countLostPages(entries []entry) (lostCount int) {
