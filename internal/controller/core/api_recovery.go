@@ -68,11 +68,13 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 		return nil, apicall.NewStateError("confirmation_code %.100q is not that of the current plan for disk %q; read the plan again", request.ConfirmationCode, d.Name)
 	}
 	_, err = c.requests.ApplyOnce(request.RequestId, func() (uint64, error) {
-		c.config.Logger.Warn("an operator has confirmed the recovery of a disk", "disk", d.Name, "segments", len(plan.View.Segments))
 		if d.MayLackRecoveries {
 			// Restored records have the features of the lost nodes as of the backup, and those nodes cannot report later ones.
-			c.Features.EnableWithoutAbsentNodes(feature.RecoveryTimes)
+			if err := c.Features.EnableWithoutAbsentNodes(feature.RecoveryTimes); err != nil {
+				return 0, apicall.NewStateError("disk %q has been through a restore of the controllers, and a recovery that the records lack could replace this one: %v", d.Name, err)
+			}
 		}
+		c.config.Logger.Warn("an operator has confirmed the recovery of a disk", "disk", d.Name, "segments", len(plan.View.Segments))
 		d.ledger.ApplyRecovery(permit, survey, plan)
 		return d.Id, nil
 	})

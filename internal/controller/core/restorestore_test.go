@@ -158,20 +158,22 @@ func restoreWithOnly(c *coretest.Cluster, backup map[string][]byte, running ...*
 	}
 }
 
+// firstHistories has what may follow the first recovery.
+var firstHistories = map[string]func(*coretest.Cluster){
+	"equal version": func(*coretest.Cluster) {},
+	"higher version": func(c *coretest.Cluster) {
+		coretest.MustCall(c, (*core.Core).UpdateDisk, &apiv1.UpdateDiskRequest{Name: "data", SizeBytes: new(uint64(129 * coretest.Mebibyte))})
+	},
+	"higher generation": func(c *coretest.Cluster) {
+		for _, s := range c.Stores[3:] {
+			s.Wipe()
+			s.Start()
+		}
+		c.RecoverWithout("data", nil)
+	},
+}
+
 func TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst(t *testing.T) {
-	firstHistories := map[string]func(*coretest.Cluster){
-		"equal version": func(*coretest.Cluster) {},
-		"higher version": func(c *coretest.Cluster) {
-			coretest.MustCall(c, (*core.Core).UpdateDisk, &apiv1.UpdateDiskRequest{Name: "data", SizeBytes: new(uint64(129 * coretest.Mebibyte))})
-		},
-		"higher generation": func(c *coretest.Cluster) {
-			for _, s := range c.Stores[3:] {
-				s.Wipe()
-				s.Start()
-			}
-			c.RecoverWithout("data", nil)
-		},
-	}
 	returns := map[string]func(c *coretest.Cluster, backup map[string][]byte, first, second []*simhost.Store){
 		"at once":              func(*coretest.Cluster, map[string][]byte, []*simhost.Store, []*simhost.Store) {},
 		"after a confirmation": func(c *coretest.Cluster, _ map[string][]byte, _, _ []*simhost.Store) { c.RestoreEtcd(c.TakeSnapshot()) },
@@ -205,8 +207,55 @@ func TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst(t *testing.T) {
 }
 
 func TestSecondRecoveryOnAControllerWhoseClockIsBehindOutlastsTheFirst(t *testing.T) {
+	returns := map[string]func(c *coretest.Cluster, first []*simhost.Store){
+		"at once":          func(*coretest.Cluster, []*simhost.Store) {},
+		"after a failover": func(c *coretest.Cluster, _ []*simhost.Store) { c.RestartController(0) },
+		"before the second": func(c *coretest.Cluster, first []*simhost.Store) {
+			c.SwitchStores([]*simhost.Store{c.Stores[1], c.Stores[5], c.Stores[6]}, first)
+			c.Sleep(coretest.StoreDeadAfter / 2)
+			require.Positive(c.T, first[0].GetReplicaCount(), "the only data that is left")
+		},
+		"as a learner": func(c *coretest.Cluster, first []*simhost.Store) {
+			c.SwitchStores(c.Stores[6:], first[1:2])
+			c.Sleep(2 * coretest.StoreDeadAfter)
+			require.Equal(c.T, []string{"store-1", "store-3", "store-5"}, c.GetDisk("data").Stores)
+		},
+	}
+	for historyName, afterFirstRecovery := range firstHistories {
+		for returnName, beforeReturn := range returns {
+			t.Run(historyName+"/"+returnName, func(t *testing.T) {
+				c, _ := recoverAfterTwoRestores(t, func(c *coretest.Cluster) {
+					afterFirstRecovery(c)
+					c.Sleep(time.Second)
+					c.ClockOffset = -time.Hour
+				})
+				expected := c.GetSegment("data").RecoveryUnixMs
+				beforeReturn(c, []*simhost.Store{c.Stores[0], c.Stores[3], c.Stores[4]})
+				c.SwitchStores(nil, c.Stores)
+				c.Sleep(time.Minute)
+				require.Zero(t, c.Stores[0].GetReplicaCount()+c.Stores[4].GetReplicaCount())
+				c.RestoreEtcd(c.TakeSnapshot())
+				c.Sleep(time.Minute)
+				require.Subset(t, c.GrantDisk("data").Disk.Stores, []string{"store-1", "store-5"})
+				require.Equal(t, expected, c.GetSegment("data").RecoveryUnixMs)
+			})
+		}
+	}
+}
+
+func TestSecondRecoveryOnAControllerWhoseClockIsBehindOutlastsAThirdRestore(t *testing.T) {
 	c, _ := recoverAfterTwoRestores(t, func(c *coretest.Cluster) { c.ClockOffset = -time.Hour })
+	c.RestoreEtcd(c.TakeSnapshot())
 	knownissue.ExpectFailure(t, "recoveries-are-ordered-by-clock", checkSecondRecoveryAfterReturn(c))
+}
+
+// The records and the nodes end as in the previous test, with the two recoveries exchanged.
+func TestSecondRecoveryReplacesTheFirstUnderABackupOfTheFirst(t *testing.T) {
+	var backupOfFirst map[string][]byte
+	c, _ := recoverAfterTwoRestores(t, func(c *coretest.Cluster) { backupOfFirst = c.TakeSnapshot() })
+	c.SwitchStores([]*simhost.Store{c.Stores[1], c.Stores[5], c.Stores[6]}, []*simhost.Store{c.Stores[0], c.Stores[3], c.Stores[4]})
+	c.RestoreEtcd(backupOfFirst)
+	require.NoError(t, checkSecondRecoveryAfterReturn(c))
 }
 
 // recoverTwiceFromAnEarlierRelease returns an error unless the second recovery outlasts the return of the first.
@@ -229,14 +278,24 @@ func recoverTwiceFromAnEarlierRelease(t *testing.T, hostFeatures []string) error
 		}
 	}
 	for index, survivor := range c.Stores[:2] {
+		if !c.Hosts[0].IsUp() {
+			c.Hosts[0].Start()
+		}
 		restoreWithOnly(c, backup, survivor)
 		c.AddStores(2)
+		if !slices.Contains(hostFeatures, feature.RecoveryTimes.Name) {
+			request := &apiv1.RecoverDiskRequest{Name: "data"}
+			c.Sleep(time.Second)
+			request.ConfirmationCode = coretest.MustCall(c, (*core.Core).RecoverDisk, request).ConfirmationCode
+			coretest.RequireRefusal(c, (*core.Core).RecoverDisk, request, codes.FailedPrecondition, "host-0 is connected and lacks the feature \"recovery-times\"; upgrade or stop")
+			require.Zero(t, vdisk.GetGeneration(c.GetSegment("data").Version))
+			c.Hosts[0].Kill()
+		}
 		if c.RecoverWithout("data", nil); index == 0 { // The first recovery gets the higher version.
 			coretest.MustCall(c, (*core.Core).UpdateDisk, &apiv1.UpdateDiskRequest{Name: "data", SizeBytes: new(uint64(129 * coretest.Mebibyte))})
 			c.Sleep(time.Second)
 		}
 	}
-	require.EqualValues(t, 1, c.Term.Core.GetClusterStatus().ConnectedHostCount)
 	return checkSecondRecoveryAfterReturn(c)
 }
 
@@ -261,7 +320,7 @@ func TestSecondRecoveryFromABackupOfAnEarlierReleaseOutlastsTheFirst(t *testing.
 }
 
 func TestSecondRecoveryBesideAHostOfAnEarlierReleaseOutlastsTheFirst(t *testing.T) {
-	knownissue.ExpectFailure(t, "recoveries-during-upgrade-are-unordered", recoverTwiceFromAnEarlierRelease(t, listFeaturesWithoutRecoveryTimes()))
+	require.NoError(t, recoverTwiceFromAnEarlierRelease(t, listFeaturesWithoutRecoveryTimes()))
 }
 
 func TestOnlyANewGenerationWaitsForAbsentStores(t *testing.T) {

@@ -18,8 +18,8 @@ func MarkRestored(value Record) bool {
 		markVMRestored(value)
 	case *Disk:
 		// Disks are most of the records, and a term that ends while it marks them leaves the rest to the next.
-		wasMarked := value.IsRestored && value.MayLackRecoveries && !value.HasAllGrants
-		value.IsRestored, value.MayLackRecoveries, value.HasAllGrants = true, true, false
+		wasMarked := value.IsRestored && value.MayLackRecoveries && !value.HasAllGrants && value.RecoveredSegmentMask == 0
+		value.IsRestored, value.MayLackRecoveries, value.HasAllGrants, value.RecoveredSegmentMask = true, true, false, 0
 		return !wasMarked
 	case *Attempt:
 		wasRequested := value.IsDiscardRequested

@@ -9,9 +9,10 @@ import (
 )
 
 func TestMarkedDiskIsNotWrittenAgain(t *testing.T) {
-	for _, disk := range []*record.Disk{{}, {IsRestored: true}, {MayLackRecoveries: true}, {IsRestored: true, MayLackRecoveries: true, HasAllGrants: true}} {
+	for _, disk := range []*record.Disk{{}, {IsRestored: true}, {MayLackRecoveries: true}, {IsRestored: true, MayLackRecoveries: true, HasAllGrants: true},
+		{IsRestored: true, MayLackRecoveries: true, RecoveredSegmentMask: 1}} {
 		require.True(t, record.MarkRestored(disk))
-		require.True(t, disk.IsRestored && disk.MayLackRecoveries && !disk.HasAllGrants)
+		require.True(t, disk.IsRestored && disk.MayLackRecoveries && !disk.HasAllGrants && disk.RecoveredSegmentMask == 0)
 		require.False(t, record.MarkRestored(disk))
 	}
 }

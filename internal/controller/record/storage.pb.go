@@ -68,8 +68,11 @@ type Disk struct {
 	HasAllGrants bool `protobuf:"varint,43,opt,name=has_all_grants,json=hasAllGrants,proto3" json:"has_all_grants,omitempty"`
 	// The record was once restored or adopted, so absent nodes may have generations above its own.
 	MayLackRecoveries bool `protobuf:"varint,42,opt,name=may_lack_recoveries,json=mayLackRecoveries,proto3" json:"may_lack_recoveries,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A bit per segment that has had a recovery with a recovery_unix_ms since the latest restore or confirmation.
+	// No node has a later recovery of those, whatever time its token has.
+	RecoveredSegmentMask uint64 `protobuf:"fixed64,46,opt,name=recovered_segment_mask,json=recoveredSegmentMask,proto3" json:"recovered_segment_mask,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
@@ -275,6 +278,13 @@ func (x *Disk) GetMayLackRecoveries() bool {
 		return x.MayLackRecoveries
 	}
 	return false
+}
+
+func (x *Disk) GetRecoveredSegmentMask() uint64 {
+	if x != nil {
+		return x.RecoveredSegmentMask
+	}
+	return 0
 }
 
 type Segment struct {
@@ -792,7 +802,7 @@ var File_internal_controller_record_storage_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xa2\b\n" +
+	"(internal/controller/record/storage.proto\x12\x13drainless.record.v1\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\x1a\x1finternal/rpc/nodepb/store.proto\"\xd8\b\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -822,7 +832,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"isRestored\x127\n" +
 	"\x15recorded_grant_number\x18( \x01(\rH\x00R\x13recordedGrantNumber\x88\x01\x01\x12$\n" +
 	"\x0ehas_all_grants\x18+ \x01(\bR\fhasAllGrants\x12.\n" +
-	"\x13may_lack_recoveries\x18* \x01(\bR\x11mayLackRecoveriesB\x18\n" +
+	"\x13may_lack_recoveries\x18* \x01(\bR\x11mayLackRecoveries\x124\n" +
+	"\x16recovered_segment_mask\x18. \x01(\x06R\x14recoveredSegmentMaskB\x18\n" +
 	"\x16_recorded_grant_numberJ\x04\b)\x10*\"\xf6\x04\n" +
 	"\aSegment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +

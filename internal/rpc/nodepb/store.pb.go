@@ -2572,10 +2572,13 @@ func (x *FormerReplica) GetIncarnation() uint64 {
 // that no longer names the node tells it to drop its replica; the controller
 // sends that only once all members of the configuration vote.
 type InstallSegments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segments      [][]byte               `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Segments [][]byte               `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	// Only beside a single token: the times of recoveries that it replaces although a wrong
+	// clock has made them later. A replica whose token has one of them is discarded.
+	AbandonedRecoveryTimes []int64 `protobuf:"varint,2,rep,packed,name=abandoned_recovery_times,json=abandonedRecoveryTimes,proto3" json:"abandoned_recovery_times,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *InstallSegments) Reset() {
@@ -2611,6 +2614,13 @@ func (*InstallSegments) Descriptor() ([]byte, []int) {
 func (x *InstallSegments) GetSegments() [][]byte {
 	if x != nil {
 		return x.Segments
+	}
+	return nil
+}
+
+func (x *InstallSegments) GetAbandonedRecoveryTimes() []int64 {
+	if x != nil {
+		return x.AbandonedRecoveryTimes
 	}
 	return nil
 }
@@ -3300,9 +3310,10 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\rFormerReplica\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"-\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"g\n" +
 	"\x0fInstallSegments\x12\x1a\n" +
-	"\bsegments\x18\x01 \x03(\fR\bsegments\"(\n" +
+	"\bsegments\x18\x01 \x03(\fR\bsegments\x128\n" +
+	"\x18abandoned_recovery_times\x18\x02 \x03(\x03R\x16abandonedRecoveryTimes\"(\n" +
 	"\vDeleteDisks\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\x06R\adiskIds\"%\n" +
 	"\vRefuseStore\x12\x16\n" +

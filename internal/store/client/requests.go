@@ -161,7 +161,9 @@ var emptyBody wire.Body
 
 func (a *Attachment) adoptReportedConfig(seg *segment, token []byte) bool {
 	config, err := a.verifyConfig(token)
-	if err != nil || int(config.Index) != seg.index || !a.installConfig(&config, token) {
+	// Only the controller knows whether a recovery with a later time has replaced this one or was abandoned.
+	isOtherRecovery := seg.recoveryUnixMs != 0 && config.RecoveryUnixMs != seg.recoveryUnixMs
+	if err != nil || int(config.Index) != seg.index || isOtherRecovery || !a.installConfig(&config, token) {
 		return false
 	}
 	queueCallback(a, a.config.OnSegment, token)

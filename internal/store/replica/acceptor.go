@@ -42,7 +42,7 @@ func (n *Node) proposeSuccessor(token []byte, ballot uint64, successor []byte) e
 	if len(successor) > maxSuccessorBytes {
 		return fmt.Errorf("the successor of ballot %d has %d bytes, expected at most %d", ballot, len(successor), maxSuccessorBytes)
 	}
-	return n.applyControllerToken(token, func(s *segment) error {
+	return n.applyControllerToken(token, nil, func(s *segment) error {
 		if !s.isMember() || s.phase == phaseLearning {
 			return nil
 		}

@@ -118,9 +118,9 @@ func (h *handler) checkConfig(request *wire.Message, s *segment, config *vdisk.S
 	return false
 }
 
-// installConfig adopts a configuration whose version is higher than the current one.
+// installConfig adopts a configuration from a host or a peer, whose version is higher than the current one.
 func (s *segment) installConfig(config *vdisk.SegmentConfig, token []byte) error {
-	if config.IsAbandonedBy(&s.config) || s.config.IsAbandonedBy(config) {
+	if s.config.IsAbandonedBy(config) || s.config.RecoveryUnixMs != 0 && s.config.RecoveryUnixMs != config.RecoveryUnixMs {
 		// Only the controller knows whether the data of the abandoned one may be discarded.
 		return fmt.Errorf("version %d of segment %s is of another recovery than version %d", config.Version, s.key, s.config.Version)
 	}
@@ -247,8 +247,11 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 // InstallSegment applies a configuration token from the controller. One that
 // does not name the node drops the replica. If the node has a newer or a
 // conflicting configuration, the segment's next Report carries it.
-func (n *Node) InstallSegment(token []byte) error {
-	return n.applyControllerToken(token, func(s *segment) error {
+func (n *Node) InstallSegment(token []byte) error { return n.installSegment(token, nil) }
+
+// installSegment takes nodepb.InstallSegments.AbandonedRecoveryTimes.
+func (n *Node) installSegment(token []byte, abandonedTimes []int64) error {
+	return n.applyControllerToken(token, abandonedTimes, func(s *segment) error {
 		if hasNode(&s.config, n.config.Name) || s.phase == phaseDropped {
 			return nil
 		}
@@ -258,7 +261,7 @@ func (n *Node) InstallSegment(token []byte) error {
 
 // applyControllerToken installs token if it is newer. If it is the segment's
 // configuration then, it runs command under the segment's mutex. A report follows in any case.
-func (n *Node) applyControllerToken(token []byte, command func(*segment) error) error {
+func (n *Node) applyControllerToken(token []byte, abandonedTimes []int64, command func(*segment) error) error {
 	config, err := wire.VerifyConfig(n.config.Verifier, token)
 	if err != nil {
 		return err
@@ -280,10 +283,10 @@ func (n *Node) applyControllerToken(token []byte, command func(*segment) error) 
 	if s.phase == phaseAbsent {
 		s.lag.markBehind()
 	}
-	if s.config.IsAbandonedBy(&config) {
+	if s.config.IsAbandonedBy(&config) || slices.Contains(abandonedTimes, s.config.RecoveryUnixMs) {
 		err = s.replaceAbandonedConfig(&config, token)
 	} else if config.Supersedes(&s.config) || testhook.IsMutated(testhook.AcceptStaleDrop) && !hasNode(&config, n.config.Name) {
-		err = s.installConfig(&config, token)
+		err = s.applyConfig(&config, token)
 	}
 	switch {
 	case err != nil:

@@ -82,7 +82,7 @@ func (s *Session) ApplyCommand(command *nodepb.StoreCommand) error {
 		}
 	}
 	for _, token := range command.GetInstall().GetSegments() {
-		checkError(n.InstallSegment(token))
+		checkError(n.installSegment(token, command.GetInstall().GetAbandonedRecoveryTimes()))
 	}
 	for _, proposal := range command.GetPropose().GetProposals() {
 		checkError(n.proposeSuccessor(proposal.GetConfiguration(), proposal.GetBallot(), proposal.GetSuccessor()))

@@ -195,8 +195,8 @@ func (f *fixture) recoverAfterRestore(backup vdisk.SegmentConfig, recoveryUnixMs
 }
 
 // recoverTwice leaves the abandoned recovery on the crashed nodes 0, 3 and 4, and the later one on nodes 1, 5 and 6.
-// The abandoned one has written 2 to block 0. Without extra grants, that has the version of the returned owner's first write.
-func (f *fixture) recoverTwice(extraGrantCount uint32) *owner {
+// The later one has the time 2000. The abandoned one has written 2 to block 0. Without extra grants, that has the version of the returned owner's first write.
+func (f *fixture) recoverTwice(extraGrantCount uint32, abandonedUnixMs int64) *owner {
 	for range 4 {
 		f.AddNode()
 	}
@@ -207,7 +207,7 @@ func (f *fixture) recoverTwice(extraGrantCount uint32) *owner {
 	backup := f.disk.Configs[0]
 	f.Nodes[1].Crash()
 	f.Nodes[2].Crash()
-	f.recoverAfterRestore(backup, 1000, 0, 3, 4)
+	f.recoverAfterRestore(backup, abandonedUnixMs, 0, 3, 4)
 	for range extraGrantCount { // Its versions and its fence are then the higher ones.
 		f.Authority.AbandonLearner(f.disk, 0)
 		f.disk.LastGrantNumber++
@@ -229,7 +229,7 @@ func (f *fixture) recoverTwice(extraGrantCount uint32) *owner {
 
 func TestAbandonedRecoveryRepairsNoBlockOfTheLaterOne(t *testing.T) {
 	f := newCustomFixture(t, storetest.Config{ConfigureNode: func(config *replica.Config) { config.ScrubBytesPerSecond = 1 << 20 }}, 16, 16)
-	f.write(f.recoverTwice(0), 0, 3)
+	f.write(f.recoverTwice(0, 1000), 0, 3)
 	f.RunFor(quietPeriod)
 	for _, index := range []int{1, 5, 6} {
 		require.Positive(t, f.Nodes[index].FileSystem.CorruptData(newBlock(3)))
@@ -246,8 +246,13 @@ func TestAbandonedRecoveryRepairsNoBlockOfTheLaterOne(t *testing.T) {
 }
 
 func TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty(t *testing.T) {
+	t.Run("earlier time", func(t *testing.T) { checkJoinAfterAbandonedRecovery(t, 1000, nil) })
+	t.Run("later time", func(t *testing.T) { checkJoinAfterAbandonedRecovery(t, 3000, []int64{3000}) })
+}
+
+func checkJoinAfterAbandonedRecovery(t *testing.T, abandonedUnixMs int64, abandonedTimes []int64) {
 	f := newFixture(t)
-	o := f.recoverTwice(4)
+	o := f.recoverTwice(4, abandonedUnixMs)
 	f.write(o, 2, 3)
 	f.Authority.AddLearner(f.disk, 0, 2, f.Nodes[3])
 	for _, index := range []int{0, 3, 4} {
@@ -255,7 +260,8 @@ func TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty(t *testing.T) {
 	}
 	f.RunFor(quietPeriod)
 	f.write(o, 3, 4) // The learner answers with its higher version.
-	f.Nodes[3].ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: f.disk.Tokens[:1]}}})
+	install := &nodepb.InstallSegments{Segments: f.disk.Tokens[:1], AbandonedRecoveryTimes: abandonedTimes}
+	f.Nodes[3].ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: install}})
 	f.waitForRebuild()
 	f.Nodes[1].Crash()
 	require.Equal(t, []value{1, 0, 3, 4}, f.read(o, 0, 4))

@@ -109,7 +109,7 @@ func (w *World) FoundSegment(config vdisk.SegmentConfig) {
 	}
 }
 
-func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
+func (s *Store) installSegment(token []byte, abandonedTimes []int64) *nodepb.SegmentReport {
 	config, err := vdisk.VerifyToken[vdisk.SegmentConfig](s.world.config.Verifier, token)
 	if err != nil {
 		s.world.addViolation("%s received an invalid configuration: %v", s.Name, err)
@@ -120,12 +120,18 @@ func (s *Store) installSegment(token []byte) *nodepb.SegmentReport {
 	if s.image.deletedDisks[config.Disk] && !s.HasReplica(config.Disk, config.Index) && !config.HasRejoined(slices.IndexFunc(config.Members[:], s.isMember)) {
 		return &nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, IsDiskDeleted: true}
 	}
-	if s.image.replicas[key].config != nil && s.image.replicas[key].config.IsAbandonedBy(&config) {
+	isAbandoned := func(own *signedConfig) bool {
+		return own != nil && (own.IsAbandonedBy(&config) || slices.Contains(abandonedTimes, own.RecoveryUnixMs))
+	}
+	if isAbandoned(s.image.replicas[key].config) {
 		if s.world.countCompleteVoters(key, config, -1) < vdisk.Quorum {
 			s.world.addViolation("%s was told to discard an abandoned recovery of %v, which has no quorum without it", s.Name, key)
 		}
 		delete(s.image.replicas, key)
 		defer s.SendHeartbeat(&nodepb.SegmentReport{DiskId: uint64(config.Disk), Index: config.Index, ConfigurationVersion: config.Version, Configuration: token})
+	}
+	if isAbandoned(s.image.droppedConfigs[key]) {
+		delete(s.image.droppedConfigs, key)
 	}
 	previous, exists := s.image.replicas[key]
 	joinedVersion := s.getJoinedVersion(config)
@@ -172,7 +178,7 @@ func (s *Store) scheduleRebuild(key segmentKey) {
 }
 
 func (s *Store) answerProposal(proposal *nodepb.SuccessorProposal) *nodepb.SegmentReport {
-	report := s.installSegment(proposal.Configuration)
+	report := s.installSegment(proposal.Configuration, nil)
 	if report == nil || report.IsDiskDeleted || report.Configuration != nil || proposal.Ballot < report.PromisedBallot {
 		return report
 	}

@@ -222,7 +222,7 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 		}
 	}
 	for _, token := range command.GetInstall().GetSegments() {
-		if report := s.installSegment(token); report != nil {
+		if report := s.installSegment(token, command.GetInstall().GetAbandonedRecoveryTimes()); report != nil {
 			reports = append(reports, report)
 		}
 	}

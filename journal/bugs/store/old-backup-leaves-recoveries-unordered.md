@@ -10,14 +10,18 @@
 
 **Test.** `TestSecondRecoveryFromABackupOfAnEarlierReleaseOutlastsTheFirst`.
 
-## Open: `recoveries-during-upgrade-are-unordered`
+## Beside a connected node of 0.4.0 (`recoveries-during-upgrade-are-unordered`)
 
-Beside a connected node of 0.4.0 a recovery still has no time, since that node would refuse its token. An earlier recovery from the same backup can then replace it.
+There a recovery still had no time, since that node would refuse its token. An earlier recovery from the same backup could then replace it.
+
+**Fix.** The confirmation is refused, changes nothing, and names the node. It succeeds once each such node is upgraded or stopped, and neither ends a guest.
+
+**Cost.** The mark of a restore or confirmation is permanent. So a disk that had one long ago, and loses two replicas during the upgrade from 0.4.0, waits for the rest of that upgrade. A leader of 0.4.0 still recovers without a time.
 
 | Rejected by reading | Why |
 |---|---|
-| Refuse the recovery until the upgrade has ended | The mark of a restore is permanent, so one restore years ago would block the repair of a disk throughout an upgrade. |
 | Enable the feature regardless | The leader would refuse every node that is not upgraded yet. |
 | Order them by the version, which 0.4.0 understands | It has 12 bits for the generation, and two restores of one backup have no state that differs but the clock. |
+| Refuse only while a member is absent | A recovery without a survivor may be on nodes that the records lack altogether. |
 
-**Test.** `TestSecondRecoveryBesideAHostOfAnEarlierReleaseOutlastsTheFirst` is expected to fail.
+**Test.** `TestSecondRecoveryBesideAHostOfAnEarlierReleaseOutlastsTheFirst`.

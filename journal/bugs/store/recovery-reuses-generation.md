@@ -19,7 +19,7 @@ Both recoveries skipped to the same generation if the operator had given up ever
 - It gives no block to the repair of the later one, whose versions may be the same. The first build missed that, and a test then repaired a block with the other recovery's data.
 - After a third restore the leader adopts the later recovery also if its version is lower. A survey then waits for the connected former replicas.
 
-**Cost.** `grant` 4, only for such segments, and the feature `recovery-times`. The order of two restores rests on the controllers' clocks. If those are wrong the earlier one wins, which is open as `recoveries-are-ordered-by-clock`. No replica then mixes the two, but a guest of the later one keeps running on the data of the earlier one, as a build with reversed times showed. `TestSecondRecoveryOnAControllerWhoseClockIsBehindOutlastsTheFirst` is expected to fail.
+**Cost.** `grant` 4, only for such segments, and the feature `recovery-times`.
 
 | Rejected | Why |
 |---|---|
@@ -31,3 +31,27 @@ Both recoveries skipped to the same generation if the operator had given up ever
 | Discard an abandoned replica at its first report | It may be the only data that is left. |
 
 **Tests.** `TestSecondOfTwoRecoveriesFromOneBackupOutlastsTheFirst` (12 histories), `TestAbandonedRecoveryRepairsNoBlockOfTheLaterOne` and `TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty`.
+
+## A wrong clock (`recoveries-are-ordered-by-clock`)
+
+If the leader's clock at the second recovery was behind the time of the first, the first replaced the second when its nodes returned, also under a running guest.
+
+**Fix.** The records do not need a clock for a recovery that they have started themselves: until the next restore or confirmation they have every successor of it. `Disk.recovered_segment_mask` marks those segments, and any later time is then abandoned too. The leader names such a time beside its token, and the node discards that replica under the rules above. Hosts and replicas with a time take another only from a controller, since a learner could otherwise hand them the abandoned token first.
+
+**Cost.** One field in the record and one in `InstallSegments`, both within `recovery-times`. An old owner that a second such recovery has fenced learns that from the controller, and no longer from a replica. A damaged block's search does not accept the answer of a replica with a later time, so it waits for `store abandon`.
+
+**What remains open.** The records are restored or confirmed a third time, after the second recovery and before the first one's nodes return. The clock then decides again. No rule can choose correctly there, since these two histories end with the same records and the same nodes:
+
+| History | X is | Y, with the later time, is |
+|---|---|---|
+| Y, a restore, X on a clock that is behind, a backup and its restore | the one to keep | abandoned |
+| X, a backup, a restore of an older one, Y, a restore of the backup | abandoned | the one to keep, with correct clocks |
+
+Only an operator could choose, with a command that does not exist.
+
+| Tried | Result |
+|---|---|
+| Keep the mask across a restore | Built. It passes the first history, and discards Y in the second (`TestSecondRecoveryReplacesTheFirstUnderABackupOfTheFirst`), which needs no wrong clock. |
+| A flag with which a token replaces every later time | Built, and replaced by the list of times: a delayed command could discard a real successor that the node had from a peer. |
+
+**Tests.** `TestSecondRecoveryOnAControllerWhoseClockIsBehindOutlastsTheFirst` (12 histories) and `TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty`. `TestSecondRecoveryOnAControllerWhoseClockIsBehindOutlastsAThirdRestore` is expected to fail.

@@ -151,18 +151,20 @@ nextFeature:
 	}
 }
 
-// EnableWithoutAbsentNodes enables f unless a connected node lacks it. An absent node that lacks it is refused from then on.
-func (g *Gate) EnableWithoutAbsentNodes(f feature.Feature) {
+// EnableWithoutAbsentNodes enables f, or returns an error that names a connected node which lacks it.
+// An absent node that lacks it is refused from then on.
+func (g *Gate) EnableWithoutAbsentNodes(f feature.Feature) error {
 	if g.IsEnabled(f) || !slices.ContainsFunc(g.config.Features, func(other feature.Feature) bool { return other.Name == f.Name }) {
-		return
+		return nil
 	}
 	for blocker := range g.scanBlockers(f) {
 		if g.isConnected(blocker) {
-			return
+			return fmt.Errorf("%s %s is connected and lacks the feature %q; upgrade or stop each such node, which `cluster status` names", blocker.Role, blocker.Name, f.Name)
 		}
 	}
 	g.enable(f)
 	g.config.Logger.Warn("every connected node supports a feature that a command needs; enabling it without the absent ones", "feature", f.Name)
+	return nil
 }
 
 // isConnected requires a node that has a record.

@@ -37,7 +37,23 @@ func (m *Manager) getNextRecoveryTime(id segmentID) int64 {
 
 // hasAbandoned reports whether config is of a recovery under lost records that one in the record of d has given up.
 func (d *Disk) hasAbandoned(config *vdisk.SegmentConfig) bool {
-	return d != nil && int(config.Index) < len(d.Segments) && config.IsAbandonedBy(new(d.BuildConfiguration(int(config.Index))))
+	return d != nil && int(config.Index) < len(d.Segments) && (config.IsAbandonedBy(new(d.BuildConfiguration(int(config.Index)))) || d.hasDisprovedTime(config))
+}
+
+// hasDisprovedTime reports whether the time of config is after that of a recovery which these records know to be the latest.
+func (d *Disk) hasDisprovedTime(config *vdisk.SegmentConfig) bool {
+	return d.RecoveredSegmentMask>>config.Index&1 != 0 && config.RecoveryUnixMs > d.Segments[config.Index].RecoveryUnixMs
+}
+
+// addAbandonedTime makes the next token that each store gets replace the recovery of that time.
+func (g *group) addAbandonedTime(recoveryUnixMs int64) {
+	if slices.Contains(g.abandonedTimes, recoveryUnixMs) {
+		return
+	}
+	g.abandonedTimes = append(g.abandonedTimes, recoveryUnixMs)
+	for index := range g.replicas {
+		g.replicas[index].sentVersion = 0
+	}
 }
 
 // applyReportedDirectory follows an admitted Hello. remembered is the earlier position of its incarnation, or nil.

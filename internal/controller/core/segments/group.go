@@ -40,6 +40,8 @@ type group struct {
 	move     *move
 	// unsignedBallots are those of this term and version that have proposed a successor without adopting one.
 	unsignedBallots []uint64
+	// abandonedTimes is nodepb.InstallSegments.AbandonedRecoveryTimes, as far as stores have reported them in this term.
+	abandonedTimes []int64
 	// lastSigned saves signatures, since a move sends each version to every member several times. It is nil in a shared group.
 	lastSigned *signedConfiguration
 }
@@ -301,6 +303,7 @@ func (m *Manager) setConfiguration(g *group, next *record.Segment) {
 		}
 	}
 	if next.RecoveryGrantNumber != 0 {
+		g.abandonedTimes = nil
 		// The operator has given up the data of the absent stores.
 		g.edit().ReplacedStores = slices.DeleteFunc(g.ReplacedStores, func(name string) bool { return !m.GetOrAddStore(name).isPresent() })
 		g.edit().ReplacedVoters = slices.DeleteFunc(g.ReplacedVoters, m.isDirectoryAbsent)
@@ -369,6 +372,10 @@ func (m *Manager) applyReport(s *Store, id segmentID, report *nodepb.SegmentRepo
 // It reports whether that is of an abandoned recovery instead.
 func (m *Manager) adoptConfiguration(g *group, token []byte) (isAbandoned bool) {
 	config, err := m.verifyUnrecordedToken(token, g.disk.Id, g.index)
+	if err == nil && g.disk.hasDisprovedTime(config) {
+		g.addAbandonedTime(config.RecoveryUnixMs)
+		return true
+	}
 	if err != nil || !config.Supersedes(new(g.disk.BuildConfiguration(int(g.index)))) {
 		return err == nil && g.disk.hasAbandoned(config)
 	}

@@ -59,6 +59,10 @@ func (m *Manager) queueOwnerRelease(r *replica, release *nodepb.OwnerRelease) {
 	box.releases = append(box.releases, release)
 }
 
+func (m *Manager) sendInstallation(s *Store, install *nodepb.InstallSegments) {
+	m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: install}})
+}
+
 func (m *Manager) flushOutbox(s *Store) {
 	box := s.outbox
 	if box == nil {
@@ -75,14 +79,18 @@ func (m *Manager) flushOutbox(s *Store) {
 			// No token has this version. A description also has the node's configuration.
 			m.requestDescription(s, &nodepb.DescribeSegments{DiskId: g.disk.Id})
 		case g.Version == next.version && (!next.isDrop || g.isComplete()):
-			tokens = append(tokens, m.signConfiguration(next.segmentID))
+			if token := m.signConfiguration(next.segmentID); len(g.abandonedTimes) == 0 {
+				tokens = append(tokens, token)
+			} else {
+				m.sendInstallation(s, &nodepb.InstallSegments{Segments: [][]byte{token}, AbandonedRecoveryTimes: slices.Clone(g.abandonedTimes)})
+			}
 		case next.isDrop && !g.hasMember(s):
 			g = m.splitSegment(next.segmentID)
 			g.formerReplicas = append(g.formerReplicas, formerReplica{store: s})
 		}
 	}
 	for chunk := range slices.Chunk(tokens, maxItemsPerCommand) {
-		m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_Install{Install: &nodepb.InstallSegments{Segments: chunk}}})
+		m.sendInstallation(s, &nodepb.InstallSegments{Segments: chunk})
 	}
 	for chunk := range slices.Chunk(box.releases, maxItemsPerCommand) {
 		m.config.Send(s.session, &nodepb.StoreCommand{Body: &nodepb.StoreCommand_ReleaseOwners{ReleaseOwners: &nodepb.ReleaseOwners{Releases: chunk}}})

@@ -126,6 +126,9 @@ func (m *Manager) ApplyRecovery(plan *Recovery, grantNumber uint32) {
 		for _, s := range recovered.members {
 			next.Members = append(next.Members, s.newMember(next.Version))
 		}
+		if next.RecoveryUnixMs != 0 {
+			recovered.disk.edit().RecoveredSegmentMask |= 1 << recovered.index
+		}
 		m.setConfiguration(m.splitSegment(recovered.segmentID), next)
 	}
 }

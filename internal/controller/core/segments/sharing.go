@@ -107,7 +107,7 @@ func (g *group) needsNewConfiguration() bool {
 // canShare reports whether g has no state that a shared group would lack, apart from unsignedBallots that no voter has accepted.
 func (g *group) canShare() bool {
 	return !g.isQueued && !g.isBlocked && g.election == nil && g.move == nil && g.hasCheckedVoters &&
-		len(g.formerReplicas)+len(g.disk.tombstoneIncarnations) == 0 && g.IsSettled() &&
+		len(g.formerReplicas)+len(g.abandonedTimes)+len(g.disk.tombstoneIncarnations) == 0 && g.IsSettled() &&
 		g.countVoters(func(r *replica) bool { return r.isCurrent() && g.isSteady(r.replicaState) }) == vdisk.ReplicaCount && !g.needsNewConfiguration()
 }
 
