@@ -3031,11 +3031,14 @@ func (x *WitnessedPosition) GetLogPosition() uint64 {
 // DescribeSegments asks for a report, with configuration and description, of
 // every segment of a disk of which the node has data, whether it votes or not.
 type DescribeSegments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	RequestId     uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DiskId    uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	RequestId uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// A bit per segment whose index pages the node reads first, for some seconds at most,
+	// so that has_unreadable_chunks is current. Release 0.4.0 ignores it.
+	CheckedSegmentMask uint64 `protobuf:"fixed64,4,opt,name=checked_segment_mask,json=checkedSegmentMask,proto3" json:"checked_segment_mask,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DescribeSegments) Reset() {
@@ -3078,6 +3081,13 @@ func (x *DescribeSegments) GetDiskId() uint64 {
 func (x *DescribeSegments) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DescribeSegments) GetCheckedSegmentMask() uint64 {
+	if x != nil {
+		return x.CheckedSegmentMask
 	}
 	return 0
 }
@@ -3337,11 +3347,12 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x11WitnessedPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
-	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"P\n" +
+	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\"\x82\x01\n" +
 	"\x10DescribeSegments\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x06R\trequestIdJ\x04\b\x03\x10\x042Z\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId\x120\n" +
+	"\x14checked_segment_mask\x18\x04 \x01(\x06R\x12checkedSegmentMaskJ\x04\b\x03\x10\x042Z\n" +
 	"\fStoreService\x12J\n" +
 	"\fConnectStore\x12\x1a.drainless.v1.StoreMessage\x1a\x1a.drainless.v1.StoreCommand(\x010\x01B\x1fZ\x1ddrainless/internal/rpc/nodepbb\x06proto3"
 
