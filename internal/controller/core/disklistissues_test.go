@@ -1,6 +1,9 @@
 package core_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/knownissue"
 )
 
 func TestDiskThatLeavesAfterAFalseConfirmationIsFenced(t *testing.T) {
@@ -173,6 +177,36 @@ func TestStartAfterARestoreEndsACopyThatHasLostItsSecondDisk(t *testing.T) {
 	require.Equal(t, coretest.StateRunning, c.GetVM("vm").State)
 	require.Greater(t, c.GetVM("vm").GrantNumber, attached.GrantNumber)
 	c.RequireRunningHosts(attached, c.GetVM("vm").Host)
+}
+
+func TestBackupOfAnEarlierReleaseBootsNoSecondCopyIfItLacksEveryNodeOfTheFirst(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	c.CreateVM("vm", "host-0")
+	c.StopAndWait("vm")
+	backup := c.TakeSnapshot()
+	delete(backup, (&record.Feature{Name: feature.Records5.Name}).GetKey())
+	delete(backup, (&record.Host{Name: "host-1"}).GetKey())
+	c.AddStores(3)
+	c.SwitchStores(c.Stores[:3], nil)
+	c.Sleep(time.Second)
+	spare := c.CreateDisk("spare", 64*coretest.Mebibyte)
+	c.SwitchStores(nil, c.Stores[:3])
+	c.WaitForRedundancy()
+	coretest.RestartWithEditedRecords(c, func(v *record.Vm) {
+		v.Spec.Disks = []*apiv1.DiskSpec{{Id: spare.Id, Name: spare.Name, SizeBytes: spare.SizeBytes}}
+	})
+	started := c.StartVM("vm", "host-1")
+	c.SetReachable(c.Hosts[1], false)
+	c.SwitchStores(c.Stores[3:], nil)
+	c.RestoreEtcd(backup)
+	coretest.MustCall(c, (*core.Core).StartVM, &apiv1.StartVmRequest{Name: "vm"})
+	c.Sleep(20 * time.Second)
+	var violation error
+	if hosts := c.World.ListRunningHosts(started.Spec.Id); len(hosts) > 1 {
+		violation = fmt.Errorf("the VM runs on %v", hosts)
+		c.World.Violations = slices.DeleteFunc(c.World.Violations, func(text string) bool { return strings.HasPrefix(text, "VM vm runs on") })
+	}
+	knownissue.ExpectFailure(t, "old-backup-lacks-all-nodes-of-vm", violation)
 }
 
 func TestBackupOfAnEarlierReleaseBootsNoSecondCopyBesideAHostThatItLacks(t *testing.T) {

@@ -12,6 +12,6 @@ A host that has joined since such a backup is in no record, and no replica of th
 
 **Cost.** One survey of the fleet per term, 64 disks at a time, only under such a backup.
 
-**What no fix can cover.** The host and every store node of the new disk have all joined since the backup, and are all absent. The leader then has exactly the inputs of a cluster in which nothing has happened.
+**What no fix can cover** (`old-backup-lacks-all-nodes-of-vm`). The host and every store node of the new disk have all joined since the backup, and are all absent. The leader then has exactly the inputs of a cluster in which nothing has happened. `TestBackupOfAnEarlierReleaseBootsNoSecondCopyIfItLacksEveryNodeOfTheFirst` is expected to fail.
 
 **Tests.** `TestBackupOfAnEarlierReleaseBootsNoSecondCopyBesideAHostThatItLacks`, `TestFirstDiskCannotBeReplacedSoARestoredVMNeverRunsTwice` and `TestBackupFromBeforeAnEarlierReleaseReplacedTheFirstDiskBootsNoSecondCopy`.
