@@ -9,6 +9,7 @@ import (
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/client"
+	"drainless/internal/store/replica"
 )
 
 func TestRecoveryWaitsWhileAFormerVoterRunsOnAnEmptyDirectory(t *testing.T) {
@@ -30,6 +31,34 @@ func TestRecoveryWaitsWhileAFormerVoterRunsOnAnEmptyDirectory(t *testing.T) {
 	f.Nodes[2].Start()
 	f.waitUntil(o.isHolding)
 	require.Equal(t, []value{1}, f.read(o, 0, 1))
+}
+
+func TestReadWaitsForTheInterimDirectoryOfANodeWhoseOriginalHasReturned(t *testing.T) {
+	f := newFixture(t)
+	o, node := f.coldStart("a"), f.Nodes[2]
+	f.write(o, 1, 2)
+	original := node.FileSystem.Clone()
+	node.Wipe()
+	node.Start()
+	f.RunFor(quietPeriod)
+	f.waitForRebuild()
+	f.write(o, 0, 1)
+	f.RunFor(scriptTimeout)
+	interim := node.FileSystem.Clone()
+	f.disk.FormerIncarnations = map[string]uint64{node.Name: node.GetIncarnation()}
+	f.corruptStored(0, 1)
+	f.corruptStored(1, 1)
+	node.RollBack(original)
+	node.Start()
+	f.RunFor(replica.MissingBlockTimeout)
+	f.waitForRebuild()
+
+	read := f.submit(o, newRead(0, 1))
+	f.requirePending(read)
+	node.RollBack(interim)
+	node.Start()
+	f.waitFor(read)
+	require.Equal(t, []value{1}, parseBlocks(read))
 }
 
 func TestAbandoningAVoterThatRunsWithoutItsMountFailsTheReadOfADamagedBlock(t *testing.T) {

@@ -18,7 +18,10 @@ func (d *Disk) updateFormerNodes(segmentIndex int, previousVoters []vdisk.Member
 		}
 	}
 	d.formerNodes[segmentIndex] = slices.DeleteFunc(names, func(name string) bool {
-		return config.RecoveryGrant != 0 || slices.ContainsFunc(config.Members[:], func(member vdisk.Member) bool { return member.Node == name })
+		incarnation := d.FormerIncarnations[name]
+		return config.RecoveryGrant != 0 || slices.ContainsFunc(config.Members[:], func(member vdisk.Member) bool {
+			return member.Node == name && (incarnation == 0 || incarnation == member.Incarnation)
+		})
 	})
 }
 
@@ -35,7 +38,11 @@ func (a *Authority) searchFormerNodes(d *Disk, segmentIndex int) (isDone bool) {
 		DiskId: uint64(d.ID), Index: uint32(segmentIndex), ConfigurationVersion: config.Version, Id: xxhash.Sum64String(fmt.Sprint(config.Version, names)) | 1,
 	}
 	for _, name := range names {
-		set.Replicas = append(set.Replicas, &nodepb.FormerReplica{Store: name, Address: name, Incarnation: d.FormerIncarnations[name]})
+		former := &nodepb.FormerReplica{Store: name, Incarnation: d.FormerIncarnations[name]}
+		if !slices.ContainsFunc(config.Members[:], func(member vdisk.Member) bool { return member.Node == name }) {
+			former.Address = name
+		}
+		set.Replicas = append(set.Replicas, former)
 	}
 	isDone = true
 	for _, member := range config.ListMembers() {

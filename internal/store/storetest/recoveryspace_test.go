@@ -20,18 +20,24 @@ const (
 // abandonWritesOnLargeNode fills the first two nodes, and leaves a dead owner's writes from
 // firstPendingBlock on, which only the third has accepted.
 func abandonWritesOnLargeNode(t *testing.T) (f *fixture, firstPendingBlock uint64) {
+	f, o, firstPendingBlock := submitWritesToLargeNode(t)
+	o.host.Crash()
+	return f, firstPendingBlock
+}
+
+// submitWritesToLargeNode is abandonWritesOnLargeNode with an owner that still runs.
+func submitWritesToLargeNode(t *testing.T) (f *fixture, o *owner, firstPendingBlock uint64) {
 	f = newCustomFixture(t, storetest.Config{}, 2*smallNodeBlockCount, 2*smallNodeBlockCount)
 	for _, node := range f.Nodes[:2] {
 		node.FileSystem.SetCapacity(smallNodeBlockCount * vdisk.BlockBytes)
 	}
-	o := f.coldStart("a")
+	o = f.coldStart("a")
 	firstPendingBlock = f.writeUntilRefused(o)
 	for offset := uint64(pendingWriteBlocks); offset < pendingBlockCount; offset += pendingWriteBlocks {
 		f.submit(o, newWrite(firstPendingBlock+offset, pendingWriteBlocks, 2))
 	}
 	f.waitUntil(func() bool { return f.getUnsettledCount(2) >= pendingBlockCount })
-	o.host.Crash()
-	return f, firstPendingBlock
+	return f, o, firstPendingBlock
 }
 
 // writeUntilRefused writes 1 from block 0 on, and returns the first block of the write that stays pending.
@@ -65,6 +71,31 @@ func TestRecoveryOnFullNodesWaitsForQuorumWithoutTheRefusedWrites(t *testing.T) 
 	f.requireEveryPairReads(o, firstPendingBlock-1, 1)
 	f.requireEveryPairReads(o, firstPendingBlock+pendingBlockCount-1, 0)
 	f.write(o, 0, 3)
+}
+
+func TestReadDuringAWaitForSpaceAgreesWithTheNextRecovery(t *testing.T) {
+	for holder, expectedValue := range map[int]value{0: 3, 2: 0} {
+		f, o, firstPendingBlock := submitWritesToLargeNode(t)
+		block := firstPendingBlock + pendingBlockCount - 1
+		if f.hold(isRepair); holder == 0 {
+			block = 0
+			f.hold(f.selectRequests("a", []int{1, 2}))
+			f.submit(o, newWrite(block, 1, 3))
+			f.RunFor(time.Second)
+		}
+		o.host.Crash()
+		o = f.startWaitingRecovery()
+		read := f.submit(o, newRead(block, 1))
+		f.RunFor(quietPeriod)
+		o.host.Crash()
+
+		f.hold(f.selectRequests("c", []int{2}))
+		expected := f.read(f.coldStart("c"), block, 1)
+		require.Equal(t, []value{expectedValue}, expected)
+		if f.finished[read] {
+			require.Equal(t, expected, parseBlocks(read), "only node %d had the block's last write", holder)
+		}
+	}
 }
 
 func TestRecoveryWithoutThirdNodeContinuesOnceFullNodeHasSpace(t *testing.T) {

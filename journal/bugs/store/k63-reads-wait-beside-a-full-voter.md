@@ -14,6 +14,14 @@
 **Not fixed: the disk itself.** The proposal was to reserve space for the host's pending writes. The node already keeps 3% of its capacity and twice its own backlog for a recovery, which is why the first twelve cases pass. No reserve covers the last four: the backlog is bounded only by the guest's queues, which here hold more than the node's free space.
 A recovery cannot drop those writes, since the absent voter may have acknowledged any of them. Nor can it return one from a single node, since the other two would later return the older data. So it needs them on the full node, and the reads of those blocks must wait.
 
-Reads of other blocks could be served before the seal if the recovery replaces a replay, but not after a cold start, when a write that only the absent voter has could still appear. That was not built: the guest's writes wait in any case.
+Two changes of the client were then built, and run with 4 MiB of pending writes and a full node of 16 MiB:
+
+| Change | Result |
+|---|---|
+| Ignore the estimate, and send the rewrites | The full node refuses them at its limit, and the disk still waits after a minute. |
+| Serve reads while the recovery waits for space: a block with a pending write | The read returns that write. After the next cold start, on the other two voters, the block is empty. |
+| The same for a block without one on the two reachable voters | The read returns the old data. After the next cold start the block has a write that only the absent voter had. |
+
+`TestReadDuringAWaitForSpaceAgreesWithTheNextRecovery` keeps the last two. The third case cannot occur if the recovery replaces a replay, whose log names every pending block. That was not built: the guest's writes wait in any case.
 
 **Way on.** The stall names the full node. Space on it, or the third voter, ends the wait, which `TestRecoveryWithoutThirdNodeContinuesOnceFullNodeHasSpace` checks.
