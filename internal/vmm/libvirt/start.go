@@ -127,7 +127,7 @@ func (d *Driver) waitForInstance(ctx context.Context, start *pendingStart) (foun
 func (i *instance) claimForDomain(domain *domainxml.Domain, start *pendingStart) error {
 	id, err := uuid.Parse(domain.UUID)
 	imageID := start.request.SavedImageId
-	if err = cmp.Or(err, domain.CheckSpec(i.config.Spec)); err == nil && imageID != 0 {
+	if err = cmp.Or(err, domain.CheckSpec(i.config.Spec, imageID != 0)); err == nil && imageID != 0 {
 		i.driver.read(func() {
 			if err = errNoRight; i.isUsable() {
 				err = i.config.Disks.ImportSavedStates(start.answer.SavedDiskStates)

@@ -26,7 +26,7 @@ func checkDomain(text string) error {
 	if err != nil {
 		return err
 	}
-	return domain.CheckSpec(testSpec)
+	return domain.CheckSpec(testSpec, false)
 }
 
 func TestPrintedElementsPassAndEachDeviationIsNamed(t *testing.T) {
@@ -44,6 +44,27 @@ func TestPrintedElementsPassAndEachDeviationIsNamed(t *testing.T) {
 		{"</domain>", "", "parse the domain's XML"},
 	} {
 		require.ErrorContains(t, checkDomain(strings.Replace(text, test.old, test.replacement, 1)), test.expected, test.old)
+	}
+}
+
+func TestARestoreIsRefusedOnlyForWhatCanBeCorrected(t *testing.T) {
+	text := formatTestDomain(t)
+	for _, test := range []struct{ old, replacement, expected string }{
+		{GetSocketPath(2), "/run/other.sock", ""},
+		{`queue_size="128"`, `queue_size="64"`, ""},
+		{` queues="2"`, "", ""},
+		{`enabled="yes"`, `enabled="no"`, "needs <reconnect"},
+		{"disk-0000000000000002", "disk-0000000000000001", "is repeated"},
+		{"1048576", "1048577", "expected at most"},
+	} {
+		require.Contains(t, text, test.old)
+		domain, err := Parse(strings.Replace(text, test.old, test.replacement, 1))
+		require.NoError(t, err)
+		if err := domain.CheckSpec(testSpec, true); test.expected == "" {
+			require.NoError(t, err, test.old)
+		} else {
+			require.ErrorContains(t, err, test.expected, test.old)
+		}
 	}
 }
 

@@ -79,7 +79,8 @@ func ParseKey(key string) (vmID uint64, err error) {
 }
 
 // CheckSpec returns an error unless the domain uses exactly the disks of spec, and fits its memory.
-func (d *Domain) CheckSpec(spec *apiv1.VmSpec) error {
+// A restore may lack a disk or have other queues: a hot-plug has caused that, and libvirt permits no edit of those devices.
+func (d *Domain) CheckSpec(spec *apiv1.VmSpec, isRestore bool) error {
 	if d.Memory != nil && uint64(d.Memory.Value)<<10 > spec.MemoryBytes { // libvirt formats it in KiB.
 		return fmt.Errorf("the domain has %d KiB of memory, expected at most the %d KiB of VM %q; 'vm update --memory' changes that", d.Memory.Value, spec.MemoryBytes>>10, spec.Name)
 	}
@@ -94,7 +95,8 @@ func (d *Domain) CheckSpec(spec *apiv1.VmSpec) error {
 			return fmt.Errorf("the socket %.200q is repeated, or is no disk of VM %q", socket.Path, spec.Name)
 		}
 		expected, driver := unused[index], disk.Driver
-		if driver == nil || driver.Queues == nil || *driver.Queues != uint(expected.QueueCount) || driver.QueueSize == nil || *driver.QueueSize != uint(expected.GetRingSize()) {
+		hasQueues := driver != nil && driver.Queues != nil && *driver.Queues == uint(expected.QueueCount) && driver.QueueSize != nil && *driver.QueueSize == uint(expected.GetRingSize())
+		if !hasQueues && !isRestore {
 			return fmt.Errorf("the driver of disk %q needs queues='%d' queue_size='%d'", expected.Name, expected.QueueCount, expected.GetRingSize())
 		}
 		if socket.Reconnect == nil || socket.Reconnect.Enabled != "yes" {
@@ -102,7 +104,7 @@ func (d *Domain) CheckSpec(spec *apiv1.VmSpec) error {
 		}
 		unused = slices.Delete(unused, index, index+1)
 	}
-	if len(unused) > 0 {
+	if len(unused) > 0 && !isRestore {
 		return fmt.Errorf("the domain lacks disk %q; add all that 'drainless libvirt xml %s' prints", unused[0].Name, spec.Name)
 	}
 	return nil
