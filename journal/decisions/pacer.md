@@ -16,7 +16,7 @@ until packets drop, and channels multiply pre-copy's connections by up to 16.
 | Credits from the destination | They count the destination's allocation and scheduling as a queue. |
 | A window of the delivered rate times two round trips plus 3 ms | Shipped. It grows while the queue is shorter than that and shrinks while it is longer, with no threshold. Twice the round trip's variation is added, up to 6 ms. |
 
-The bytes in flight come from `TCP_INFO`. Those that wait for a slow receiver do not count, nor does a connection without an acknowledgement for 250 ms, so a frozen peer holds no window.
+The bytes in flight come from `SIOCOUTQ`, since [the counters of `TCP_INFO` drift](../bugs/agent/bulk-writer-starves-precopy.md). Those that wait for a slow receiver do not count, nor does a connection without an acknowledgement for 250 ms, so a frozen peer holds no window.
 Later rounds precede first rounds, because a starved later round would throttle its guest. Channels use Reno, since BBR's pacing cost a quarter more CPU time in a prototype.
 
 ## Results

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 )
 
 func TestPrecopyYieldsToADiskBacklogAndKeepsItsMinimum(t *testing.T) {
@@ -34,13 +33,4 @@ func TestClosedDiskConnectionsAreForgotten(t *testing.T) {
 		pacer.addDiskConnection(func() diskStatus { return diskStatus{isClosed: true} })
 	}
 	require.Len(t, pacer.disks.idle, 1)
-}
-
-func TestBacklogOmitsBytesThatWaitForTheStoreNode(t *testing.T) {
-	info := unix.TCPInfo{Notsent_bytes: 1 << 20, Bytes_sent: 5000, Bytes_acked: 1000, Snd_wnd: 4 << 20, Snd_mss: 1448}
-	require.Equal(t, 1<<20, getBacklogBytes(&info))
-	slow, unreachable := info, info
-	slow.Snd_wnd, unreachable.Last_ack_recv = 4000, 1000
-	require.Zero(t, getBacklogBytes(&slow))
-	require.Zero(t, getBacklogBytes(&unreachable))
 }

@@ -10,7 +10,7 @@ import (
 // AddSocket is AddConnection for a TCP socket.
 func (f *Flow) AddSocket(socket syscall.RawConn) *Connection {
 	return f.AddConnection(func() Status {
-		if info := readTCPInfo(socket); info != nil {
+		if info, isOpen := readTCPInfo(socket); isOpen {
 			return convertTCPInfo(info)
 		}
 		return Status{}
@@ -20,7 +20,7 @@ func (f *Flow) AddSocket(socket syscall.RawConn) *Connection {
 // AddDiskSocket makes pre-copy yield to a TCP connection to the store. It is a net.Dialer.Control.
 func (p *Pacer) AddDiskSocket(_, _ string, socket syscall.RawConn) error {
 	p.addDiskConnection(func() diskStatus {
-		if info := readTCPInfo(socket); info != nil {
+		if info, isOpen := readTCPInfo(socket); isOpen {
 			return diskStatus{backlogBytes: getBacklogBytes(info), acknowledgedBytes: info.Bytes_acked}
 		}
 		return diskStatus{isClosed: true}
@@ -28,31 +28,38 @@ func (p *Pacer) AddDiskSocket(_, _ string, socket syscall.RawConn) error {
 	return nil
 }
 
-// readTCPInfo returns nil once socket is closed.
-func readTCPInfo(socket syscall.RawConn) (info *unix.TCPInfo) {
+type tcpInfo struct {
+	*unix.TCPInfo
+	// unacknowledgedBytes include the unsent ones. They cannot be derived from Bytes_sent, which also
+	// counts each packet that the host's own queue has refused, and so exceeds Bytes_acked for good.
+	unacknowledgedBytes int
+}
+
+func readTCPInfo(socket syscall.RawConn) (info tcpInfo, isOpen bool) {
 	_ = socket.Control(func(descriptor uintptr) {
-		if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info = result
+		var err error
+		if info.TCPInfo, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info.unacknowledgedBytes, err = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
 		}
+		isOpen = err == nil
 	})
-	return info
+	return info, isOpen
 }
 
 // getBacklogBytes counts no bytes that wait for a slow or unreachable store node, which yielding cannot help.
-func getBacklogBytes(info *unix.TCPInfo) int {
+func getBacklogBytes(info tcpInfo) int {
 	if time.Duration(info.Last_ack_recv)*time.Millisecond > maxWriteTime {
 		return 0
 	}
-	inFlightBytes := max(0, int(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked))
+	inFlightBytes := max(0, info.unacknowledgedBytes-int(info.Notsent_bytes))
 	return max(0, min(int(info.Notsent_bytes), int(info.Snd_wnd)-inFlightBytes-int(info.Snd_mss)))
 }
 
 // convertTCPInfo counts neither what waits for a slow receiver, nor one segment, whose acknowledgement may be delayed.
-func convertTCPInfo(info *unix.TCPInfo) Status {
-	unacknowledgedBytes := int(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked) + int(info.Notsent_bytes)
+func convertTCPInfo(info tcpInfo) Status {
 	return Status{
 		AcknowledgedBytes: info.Bytes_acked,
-		OutstandingBytes:  max(0, min(unacknowledgedBytes, int(info.Snd_wnd))-int(info.Snd_mss)),
+		OutstandingBytes:  max(0, min(info.unacknowledgedBytes, int(info.Snd_wnd))-int(info.Snd_mss)),
 		MinRoundTrip:      time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 		Jitter:            time.Duration(info.Rttvar) * time.Microsecond,
 	}
