@@ -77,6 +77,8 @@ type convergence struct {
 	// acceptedBytes is the largest dirty set that starts the pause.
 	acceptedBytes   uint64
 	leastDirtyBytes uint64
+	// previousDirtyBytes is the argument of the last shouldPause.
+	previousDirtyBytes uint64
 	// These count the rounds over the budget since the last progress or throttling step.
 	stalledRoundCount int
 	stalledBytes      uint64
@@ -144,7 +146,8 @@ func (c *convergence) getBudgetAtRate(bytesPerSecond float64) uint64 {
 // wait for the dirty set to stop shrinking.
 func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 	budgetBytes := c.getBudgetBytes()
-	c.isConverging = true
+	isShrinking := float64(dirtyBytes) <= progressRatio*float64(c.previousDirtyBytes)
+	c.isConverging, c.previousDirtyBytes = true, dirtyBytes
 	isOverspent := c.totalBytes >= max(maxSentFactor*float64(c.memoryBytes), minOverspentBytes) &&
 		c.leastDirtyBytes > 0 && float64(dirtyBytes) > overspentProgressRatio*float64(c.leastDirtyBytes)
 	switch fitsBudget := dirtyBytes <= budgetBytes; {
@@ -169,9 +172,11 @@ func (c *convergence) shouldPause(dirtyBytes uint64, isUrgent bool) bool {
 	case !c.countStalledRound(dirtyBytes):
 	case c.throttle == maxThrottle:
 		return true // The pause deadline decides whether the rest fits.
+	case c.throttle == c.throttleLimit && dirtyBytes <= urgentBudgetFactor*budgetBytes:
+		return true
 	case c.throttle == c.throttleLimit:
-		c.cannotConverge = dirtyBytes > urgentBudgetFactor*budgetBytes
-		return !c.cannotConverge
+		// A refusal wastes all rounds, so it follows neither a brief stall nor a round that recovers from a slow one.
+		c.cannotConverge = c.hasLongStall() && !isShrinking
 	default:
 		c.raiseThrottle(throttleFactor, dirtyBytes)
 	}
@@ -199,12 +204,16 @@ func (c *convergence) getReadLimit() uint64 {
 }
 
 // countStalledRound reports whether further rounds at this throttle are useless.
-// Before the first step they may resend half of the memory, or send for a second,
-// so that a burst does not throttle the guest.
+// The first step needs a long stall, so that a burst does not throttle the guest.
 func (c *convergence) countStalledRound(dirtyBytes uint64) bool {
 	c.stalledRoundCount++
 	c.stalledBytes += dirtyBytes
-	return c.stalledRoundCount >= maxStalledRounds && (c.throttle > 0 || c.stalledBytes >= min(c.memoryBytes/2, uint64(c.bytesPerSecond)))
+	return c.stalledRoundCount >= maxStalledRounds && (c.throttle > 0 || c.hasLongStall())
+}
+
+// hasLongStall reports whether the stalled rounds have resent half of the memory, or what the link sends in a second.
+func (c *convergence) hasLongStall() bool {
+	return c.stalledBytes >= min(c.memoryBytes/2, uint64(c.bytesPerSecond))
 }
 
 func (c *convergence) restartStallCount(dirtyBytes uint64) {

@@ -74,6 +74,31 @@ func TestBurstIsNeitherThrottledNorSentInThePause(t *testing.T) {
 	require.EqualValues(t, 64<<10, pauseBytes)
 }
 
+// The first two sequences begin as on a link of 2 Gbit/s that another VM's writes filled.
+func TestOnlyALongStallAtTheThrottleLimitRefusesAGuest(t *testing.T) {
+	const mebibyte = 1 << 20
+	for name, testCase := range map[string]struct {
+		dirtyMebibytes []float64
+		isRefused      bool
+	}{
+		"one slow round": {dirtyMebibytes: []float64{148, 46, 16, 6.6, 3.8, 34, 11, 4, 1, 0.1}},
+		"brief stall":    {dirtyMebibytes: []float64{148, 26, 4.4, 1.1, 2.2, 2.8, 0.8, 0.1}},
+		"long stall":     {dirtyMebibytes: []float64{148, 46, 16, 16, 16, 16}, isRefused: true},
+		"oscillation":    {dirtyMebibytes: []float64{148, 46, 3.8, 34, 11, 3.8, 34}, isRefused: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			policy := newConvergence(10*time.Millisecond, 256*mebibyte)
+			policy.throttleLimit = 0.5
+			policy.recordRound(47*mebibyte, 148*mebibyte, time.Time{}, time.Second)
+			for index, size := range testCase.dirtyMebibytes {
+				isLast := index == len(testCase.dirtyMebibytes)-1
+				require.Equal(t, isLast && !testCase.isRefused, policy.shouldPause(uint64(size*mebibyte), false), "the pause after round %d", index)
+				require.Equal(t, isLast && testCase.isRefused, policy.cannotConverge, "the refusal after round %d", index)
+			}
+		})
+	}
+}
+
 func TestSteadyDirtySetWithinTheBudgetIsNotThrottled(t *testing.T) {
 	policy, _, sentBytes := simulatePrecopy(t, 8<<20, dirtyInSequence(6<<20))
 	require.Zero(t, policy.throttle)

@@ -18,7 +18,17 @@ Disks that need over two thirds of a link, and have had an unbroken backlog for 
 
 **Result.** The guest moves in 9 to 10 s, in six runs of six. With the earlier test for a backlog, 2 of 17 runs were refused, on a machine with a load of about 100. The cause was not established.
 
-**Open again.** At 5fc082d9 the case failed 2 of 2 runs on a nearly idle machine. Pre-copy had 26 and 45 of 228 MiB/s, and the second run was refused with 2.8 MiB dirty per round.
-On a busy machine it failed 5 of 5, and 3 of 4 at 760d18aa. The pacer's tests still pass, so the cause is outside their model. It is not traced.
+## It failed again
 
-**Tests.** `TestPrecopyKeepsAFifthOfTheLinkBesideABulkWriter` and `TestPrecopyTakesNoShareFromDisksThatNeedMostOfTheLink` in `internal/agent/pacer`.
+At 5fc082d9 the case failed 2 of 2 runs on a nearly idle machine, and 5 of 5 on a busy one. No commit had broken it. A trace of each round and each socket showed two causes that need a full queue on the host's own interface, and so come by chance.
+
+**Bytes that stayed in flight for good.** The pacer took them from `TCP_INFO`, as sent less retransmitted less acknowledged. Linux also counts a packet as sent when the host's own queue refuses it, and again when it is really sent.
+Each refusal thus added up to 64 KiB for the life of the socket. In one run two idle channels had 694 and 444 KiB "in flight", over the whole window, and a round had 3 MiB/s. The store's sockets, which live far longer, hid their backlog in the same way.
+The count now comes from `SIOCOUTQ`, for one more system call per read of a socket.
+
+**A refusal after two short rounds.** At `--max-throttle`, two rounds in a row that did not beat the smallest dirty set so far refused the guest. One run left 3.8, 34 and then 11 MiB, and was refused while it recovered.
+Small rounds use the attempt's stream alone, which had 12 MiB/s there, after a stall of 0.5 s. A refusal now needs stalled rounds that have sent for a second, or half of the memory, and a last round that did not shrink the dirty set.
+A guest that cannot converge is throttled for that much longer.
+
+**Tests.** `TestPrecopyKeepsAFifthOfTheLinkBesideABulkWriter`, `TestPrecopyTakesNoShareFromDisksThatNeedMostOfTheLink` and `TestPacketsThatTheHostsQueueRefusedDoNotStayOutstanding` in `internal/agent/pacer`,
+and `TestOnlyALongStallAtTheThrottleLimitRefusesAGuest` in `internal/vmm/precopy`.
