@@ -345,32 +345,23 @@ func TestOverloadEndsAfterItsCause(t *testing.T) {
 	}
 }
 
-func TestScanEndsOnNodesWhoseCPUsAreBusyWithWrites(t *testing.T) {
+func TestOverloadEndsOnSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	const scanIndex, writeOnlySeed = 1, 2
-	require.NoError(t, checkOverloadEnds(t, resourceCPUs, scanIndex, writeOnlySeed))
-}
-
-func TestCatchUpOverBusyLinksEndsInTime(t *testing.T) {
-	t.Parallel()
-	const restartIndex, seed = 4, 21
-	require.NoError(t, checkOverloadEnds(t, resourceLinks, restartIndex, seed))
-}
-
-func TestScanOverBusyLinksEndsInTime(t *testing.T) {
-	t.Parallel()
-	const scanIndex, seed = 1, 23
-	require.NoError(t, checkOverloadEnds(t, resourceLinks, scanIndex, seed))
-}
-
-func TestHostsDoNotAvoidOneBusyNodeAfterAnotherForGood(t *testing.T) {
-	t.Parallel()
-	const restartIndex, seed = 4, 50
-	require.NoError(t, checkOverloadEnds(t, resourceLinks, restartIndex, seed))
-}
-
-func TestRestartedNodeDoesNotPullTheSameBlocksFromBothPeers(t *testing.T) {
-	t.Parallel()
-	const restartIndex, seed = 4, 30
-	require.NoError(t, checkOverloadEnds(t, resourceLinks, restartIndex, seed))
+	const scanIndex, restartIndex = 1, 4
+	for name, testCase := range map[string]struct {
+		resource   limitedResource
+		causeIndex int
+		seed       uint64
+	}{
+		"scan on CPUs that are busy with writes": {resourceCPUs, scanIndex, 2},
+		"scan over busy links":                   {resourceLinks, scanIndex, 23},
+		"catch-up over busy links":               {resourceLinks, restartIndex, 21},
+		"one busy node avoided after another":    {resourceLinks, restartIndex, 50},
+		"same blocks pulled from both peers":     {resourceLinks, restartIndex, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, checkOverloadEnds(t, testCase.resource, testCase.causeIndex, testCase.seed))
+		})
+	}
 }

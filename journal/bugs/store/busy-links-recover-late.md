@@ -16,4 +16,4 @@ The first change alone fixed the three failing cases, but two of 35 restarts the
 
 **Limit.** The scan of seed 46 kept the links 95% busy for those 10 s, 98% of that with payloads that a guest needed, and now ends in the ninth second. So little is left to gain, and a longer backlog misses the limit unless the scan gets a smaller share, as it does in a real node's fair queues.
 
-**Tests.** `TestHostsDoNotAvoidOneBusyNodeAfterAnotherForGood`, `TestRestartedNodeDoesNotPullTheSameBlocksFromBothPeers` and `TestScanOverBusyLinksEndsInTime` in `internal/store/storetest`.
+**Test.** The cases with busy links of `TestOverloadEndsOnSeedsThatOnceFailed` in `internal/store/storetest`.

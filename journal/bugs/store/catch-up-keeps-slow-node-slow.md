@@ -14,4 +14,4 @@ or if the segment is changing and the comparison took 100 ms. It tries again eac
 
 **Cost.** A difference that no sequence number shows is repaired up to 15 s later on a busy segment. A missed write still makes the replica behind after 2 s, which ends the postponement.
 
-**Test.** `TestSlowReplicaCopiesNoWriteThatIsOnItsWay`, and `TestScanEndsOnNodesWhoseCPUsAreBusyWithWrites`.
+**Test.** `TestSlowReplicaCopiesNoWriteThatIsOnItsWay`, and the case with busy CPUs of `TestOverloadEndsOnSeedsThatOnceFailed`.
