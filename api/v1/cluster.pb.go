@@ -933,8 +933,8 @@ type RevokeCertificatesRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Hexadecimal. Empty revokes every certificate of this role and name that was issued until now.
 	SerialNumber string `protobuf:"bytes,3,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
-	// Accepts the name of a host or store node that the cluster does not have, a node's name with another role,
-	// and an unknown operator, viewer or serial number that resembles a known one.
+	// Accepts the name of a host or store node that the cluster does not have, and a node's name with
+	// another role. It also states that the certificate exists, so the response never has is_unmatched.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -999,7 +999,10 @@ func (x *RevokeCertificatesRequest) GetForce() bool {
 }
 
 type RevokeCertificatesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revocation is in force, but the leader knows no certificate that it matches.
+	// So the name or serial number is wrong, or has not connected to the leader's process.
+	IsUnmatched   bool `protobuf:"varint,1,opt,name=is_unmatched,json=isUnmatched,proto3" json:"is_unmatched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1035,13 @@ func (x *RevokeCertificatesResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RevokeCertificatesResponse.ProtoReflect.Descriptor instead.
 func (*RevokeCertificatesResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RevokeCertificatesResponse) GetIsUnmatched() bool {
+	if x != nil {
+		return x.IsUnmatched
+	}
+	return false
 }
 
 var File_api_v1_cluster_proto protoreflect.FileDescriptor
@@ -1116,8 +1126,9 @@ const file_api_v1_cluster_proto_rawDesc = "" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
 	"\rserial_number\x18\x03 \x01(\tR\fserialNumber\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\"\x1c\n" +
-	"\x1aRevokeCertificatesResponse*\xb3\x01\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"?\n" +
+	"\x1aRevokeCertificatesResponse\x12!\n" +
+	"\fis_unmatched\x18\x01 \x01(\bR\visUnmatched*\xb3\x01\n" +
 	"\fRecordsState\x12\x1d\n" +
 	"\x19RECORDS_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12RECORDS_STATE_OPEN\x10\x01\x12$\n" +

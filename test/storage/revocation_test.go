@@ -17,6 +17,8 @@ import (
 	"drainless/internal/testing/fault"
 )
 
+const unmatchedError = "no matching certificate has connected"
+
 func loadTransport(t *testing.T, directory string) *transport.Transport {
 	credentials, err := pki.Load(directory)
 	require.NoError(t, err)
@@ -72,8 +74,10 @@ func TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore(t *testing.T)
 		"host store-0":                  "but has store store-0",
 		"operator store-0":              "but has store store-0",
 		"store absent":                  "has no store absent",
-		"operator alcie":                `but operator "alice" has`,
-		"viewer alice":                  `but operator "alice" has`,
+		"operator alcie":                unmatchedError,
+		"viewer alice":                  unmatchedError,
+		"operator bob":                  unmatchedError,
+		"operator alice --serial=1":     unmatchedError,
 		"guest bob":                     `role "guest" is invalid`,
 	} {
 		output, err := c.tryCommandAs(directory, strings.Fields("pki revoke "+command)...)
@@ -83,10 +87,17 @@ func TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore(t *testing.T)
 	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, "node.crt"), filepath.Join(directory, "node.key"))
 	require.NoError(t, err)
 	serialNumber := pki.GetCertificateID(pair.Leaf).SerialNumber
-	c.requireFailure("but "+serialNumber+" has", "pki", "revoke", "operator", "alice", "--serial="+serialNumber[:20])
+	c.requireFailure(unmatchedError, "pki", "revoke", "operator", "alice", "--serial="+serialNumber[:20])
 	c.RunCommand("pki", "revoke", "operator", "alice", "--serial="+serialNumber[:20], "--force")
 	c.RunCommand("pki", "revoke", "store", "absent", "--force")
-	c.RunCommand("pki", "revoke", "operator", "alice", "--serial=1")
+	// The earlier revocation of a number does not prove that a certificate has it.
+	c.requireFailure(unmatchedError, "pki", "revoke", "operator", "alice", "--serial=1")
+	unusedDirectory := filepath.Join(t.TempDir(), "unused")
+	require.NoError(t, c.IssueCredentials(unusedDirectory, pki.RoleOperator, "unused"))
+	c.requireFailure(unmatchedError, "pki", "revoke", "operator", "unused")
+	refusal, err := c.tryCommandAs(unusedDirectory, "disk", "list")
+	require.Error(t, err)
+	require.Contains(t, refusal, "was revoked")
 	_, err = c.tryCommandAs(directory, "disk", "list")
 	require.NoError(t, err, "another certificate was revoked")
 	restore := c.backUpController()

@@ -1,16 +1,12 @@
 package leader
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/big"
 	"slices"
 	"strings"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -93,9 +89,6 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 	if err != nil {
 		return nil, apicall.NewInvalidError("%v", err)
 	}
-	if similar, isFound := s.Credentials.GetRevocations().FindSimilarSerialNumber(serialNumber); isFound && !request.Force {
-		return nil, status.Errorf(codes.NotFound, "serial number %s has not connected to this controller, but %s has; nothing was revoked; use --force if a certificate has exactly this number", serialNumber, similar)
-	}
 	caller, _ := transport.GetPeer(ctx) // The server has authenticated it.
 	authorityIDs := s.Credentials.ListAuthorityIDs()
 	response, err := serveCall(ctx, s, request, callOptions{}, func(c *core.Core, _ *apiv1.RevokeCertificatesRequest) (*apiv1.RevokeCertificatesResponse, error) {
@@ -111,12 +104,12 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 			return nil, apicall.NewStateError("that would revoke the certificate of this call; use another operator's, or name the serial number of another one")
 		}
 		if request.SerialNumber == "" && !request.Force {
-			if err := cmp.Or(c.Machines.CheckRevokedName(entry.Identity), s.checkRevokedUser(entry.Identity)); err != nil {
+			if err := c.Machines.CheckRevokedName(entry.Identity); err != nil {
 				return nil, err
 			}
 		}
 		c.Machines.GetRevocations().AddEntry(entry)
-		return &apiv1.RevokeCertificatesResponse{}, nil
+		return &apiv1.RevokeCertificatesResponse{IsUnmatched: !request.Force && !s.hasCertificate(c, entry.Identity, serialNumber)}, nil
 	})
 	if err != nil {
 		return nil, err
@@ -126,12 +119,12 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 	return response, clock.Sleep(ctx, time.Until(time.Unix(entry.Revocation.MinNotBeforeUnix, 0)))
 }
 
-// checkRevokedUser returns an error if identity is probably a mistyped operator or viewer.
-func (s *Service) checkRevokedUser(identity pki.Identity) error {
-	if similar, isFound := s.Credentials.GetRevocations().FindSimilarUser(identity); isFound {
-		return status.Errorf(codes.NotFound, "%s has not connected to this controller, but %s has; nothing was revoked; use --force if a certificate has exactly this role and name", identity, similar)
+// hasCertificate reports whether the certificate with serialNumber or, if that is empty, one of identity is known to exist.
+func (s *Service) hasCertificate(c *core.Core, identity pki.Identity, serialNumber string) bool {
+	if serialNumber == "" && (identity.Role == pki.RoleHost || identity.Role == pki.RoleStore) {
+		return true // CheckRevokedName has found the node.
 	}
-	return nil
+	return s.Credentials.GetRevocations().HasAccepted(identity, serialNumber) || serialNumber != "" && c.Machines.GetHostCertificate(identity).SerialNumber == serialNumber
 }
 
 // listSparedSerialNumbers returns the scoped ones of the certificates in use that the time of entry misses, because their issuer's clock was ahead.

@@ -2,7 +2,6 @@ package pki
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"drainless/internal/rpc/vdisk"
@@ -13,9 +12,6 @@ const (
 	maxSharedCountPerRole = 256
 	maxUserCount          = 10_000
 	maxSerialNumberCount  = 100_000
-	// Serial numbers with minRandomDigitCount hexadecimal digits resemble each other only by a typing error,
-	// except in the last counterDigitCount, which a CA may increment. No two share minPartDigitCount by chance.
-	minRandomDigitCount, counterDigitCount, minPartDigitCount = 24, 6, 12
 )
 
 // certificateUsage is what a controller knows of the certificates in use, for a later revocation. Its keys are normalized.
@@ -28,7 +24,7 @@ type certificateUsage struct {
 	sharedTimes map[Role][]int64
 	// users has the operators and viewers that this process has accepted.
 	users map[Identity]bool
-	// serialNumbers has those that this process has accepted with at least minRandomDigitCount digits.
+	// serialNumbers has those that this process has accepted.
 	serialNumbers map[string]bool
 }
 
@@ -59,7 +55,7 @@ func (u *certificateUsage) addUse(identity Identity, certificate CertificateID, 
 	if identity.Role.IsRevokedInAnyCase() && len(u.users) < maxUserCount {
 		u.users[identity] = true
 	}
-	if len(certificate.SerialNumber) >= minRandomDigitCount && len(u.serialNumbers) < maxSerialNumberCount {
+	if len(u.serialNumbers) < maxSerialNumberCount {
 		u.serialNumbers[certificate.SerialNumber] = true
 	}
 	if certificate.NotBeforeUnix <= nowUnix || !u.addFutureCertificate(identity, certificate) {
@@ -92,57 +88,15 @@ func (l *RevocationList) ListFutureCertificates(peer Identity) []CertificateID {
 	return slices.Clone(l.usage.futureCertificates[normalizeIdentity(peer)])
 }
 
-// FindSimilarUser returns an operator or viewer for which user is probably a typing error. It finds none if user is known itself.
-func (l *RevocationList) FindSimilarUser(user Identity) (similar Identity, isFound bool) {
+// HasAccepted reports whether this process has accepted a certificate with serialNumber or, if that is
+// empty, one of the operator or viewer peer. Future certificates count at every controller.
+func (l *RevocationList) HasAccepted(peer Identity, serialNumber string) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	user = normalizeIdentity(user)
-	if _, isRevoked := l.byIdentity[user]; isRevoked || !user.Role.IsRevokedInAnyCase() || l.usage.users[user] || l.usage.futureCertificates[user] != nil {
-		return similar, false
+	peer = normalizeIdentity(peer)
+	future := l.usage.futureCertificates[peer]
+	if serialNumber == "" {
+		return l.usage.users[peer] || len(future) > 0
 	}
-	for other := range l.usage.users {
-		if (other.Name == user.Name || other.Role == user.Role && differsByOneEdit(other.Name, user.Name)) && (!isFound || other.Name < similar.Name) {
-			similar, isFound = other, true
-		}
-	}
-	return similar, isFound
-}
-
-// FindSimilarSerialNumber returns an accepted one of which serialNumber is a truncated or mistyped copy. It finds none if serialNumber is known itself.
-func (l *RevocationList) FindSimilarSerialNumber(serialNumber string) (similar string, isFound bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(serialNumber) < minPartDigitCount || l.usage.serialNumbers[serialNumber] || l.serialNumbers[serialNumber] != nil {
-		return "", false
-	}
-	for other := range l.usage.serialNumbers {
-		if len(other) == len(serialNumber) && strings.HasPrefix(serialNumber, other[:len(other)-counterDigitCount]) {
-			continue
-		}
-		if strings.HasPrefix(other, serialNumber) || strings.HasSuffix(other, serialNumber) || isOneEdit(trimCommonEnds(other, serialNumber)) {
-			return other, true
-		}
-	}
-	return "", false
-}
-
-// differsByOneEdit does not count a difference in digits alone, since numbered names are no typing errors of each other.
-func differsByOneEdit(first, second string) bool {
-	first, second = trimCommonEnds(first, second)
-	return strings.Trim(first+second, "0123456789") != "" && isOneEdit(first, second)
-}
-
-func trimCommonEnds(first, second string) (string, string) {
-	for first != "" && second != "" && first[0] == second[0] {
-		first, second = first[1:], second[1:]
-	}
-	for first != "" && second != "" && first[len(first)-1] == second[len(second)-1] {
-		first, second = first[:len(first)-1], second[:len(second)-1]
-	}
-	return first, second
-}
-
-// isOneEdit takes the results of trimCommonEnds. It accepts one inserted, deleted or replaced byte, and two swapped ones.
-func isOneEdit(first, second string) bool {
-	return max(len(first), len(second)) == 1 || len(first) == 2 && len(second) == 2 && first[0] == second[1] && first[1] == second[0]
+	return l.usage.serialNumbers[serialNumber] || slices.ContainsFunc(future, func(other CertificateID) bool { return other.SerialNumber == serialNumber })
 }
