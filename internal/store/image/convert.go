@@ -21,7 +21,7 @@ const (
 	exitCheckUnsupported = 63
 )
 
-var errLeakedClusters = errors.New("it has clusters that no table refers to, which a damaged table, a crash of its writer or 'qemu-img amend' can leave; " +
+var errLeakedClusters = errors.New("it has clusters that no table refers to, which a damaged table or a crash of its writer can leave; " +
 	"to import it without them, convert it with 'qemu-img convert -O raw'")
 
 // convertFile writes the raw contents of input, which begins with header, to output. It checks
@@ -34,7 +34,8 @@ func convertFile(ctx context.Context, inputFormat format, input *Source, header 
 		var stderr bytes.Buffer
 		command.ExtraFiles, command.Stdout, command.Stderr = []*os.File{input.File, output}, stdout, &stderr
 		err := command.Run()
-		if _, hasRun := errors.AsType[*exec.ExitError](err); hasRun {
+		if exit, hasRun := errors.AsType[*exec.ExitError](err); hasRun {
+			exit.Stderr = stderr.Bytes()
 			return fmt.Errorf("qemu-img %s: %w: %.400q", name, err, bytes.TrimSpace(stderr.Bytes()))
 		} else if errors.Is(err, exec.ErrNotFound) {
 			return fmt.Errorf("%w; install it (package qemu-utils on Debian)", err)
@@ -43,8 +44,10 @@ func convertFile(ctx context.Context, inputFormat format, input *Source, header 
 	}
 	if err := runSubcommand(nil, "check", nil); err != nil {
 		exit, hasRun := errors.AsType[*exec.ExitError](err)
-		if hasRun && exit.ExitCode() == exitLeakedClusters && inputFormat.refusesLeaks {
-			return fmt.Errorf("it %w: %w", ErrUnsuitable, errLeakedClusters)
+		if hasRun && exit.ExitCode() == exitLeakedClusters && inputFormat.checkLeaks != nil {
+			if err := inputFormat.checkLeaks(input, header, exit.Stderr); err != nil {
+				return fmt.Errorf("it %w: %w", ErrUnsuitable, err)
+			}
 		}
 		if !hasRun || exit.ExitCode() != exitLeakedClusters && exit.ExitCode() != exitCheckUnsupported {
 			return err

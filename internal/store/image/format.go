@@ -34,8 +34,8 @@ type format struct {
 	checkHeader func(header []byte) error
 	// checkTables, if not nil, refuses a truncated file that qemu-img accepts.
 	checkTables func(file *Source, header []byte) error
-	// refusesLeaks is true if leaked clusters are the only sign of zeroed table entries.
-	refusesLeaks bool
+	// checkLeaks is not nil if leaked clusters are the only sign of zeroed table entries. report is that of `qemu-img check`.
+	checkLeaks func(file *Source, header, report []byte) error
 	// openOptions are appended to qemu-img's --image-opts.
 	openOptions string
 }
@@ -51,8 +51,8 @@ var (
 
 var formats = []format{
 	{name: "qcow", signature: "QFI\xfb\x00\x00\x00\x01", checkHeader: checkQCOWHeader, checkTables: checkQCOWTables},
-	{name: "qcow2", signature: "QFI\xfb", checkHeader: checkQCOWHeader, checkTables: checkQCOW2Tables, refusesLeaks: true},
-	{name: "qed", signature: "QED\x00", checkHeader: checkQEDHeader, checkTables: checkQEDTables, refusesLeaks: true},
+	{name: "qcow2", signature: "QFI\xfb", checkHeader: checkQCOWHeader, checkTables: checkQCOW2Tables, checkLeaks: checkQCOW2Leaks},
+	{name: "qed", signature: "QED\x00", checkHeader: checkQEDHeader, checkTables: checkQEDTables, checkLeaks: refuseLeaks},
 	{name: "vmdk", signature: "KDMV", checkHeader: checkVMDKHeader},
 	{name: "vmdk", signature: "# Disk DescriptorFile", checkHeader: refuseWith(errOtherFiles)},
 	{name: "vmdk", signature: "# Disk DescriptorFile", offset: len("\ufeff"), checkHeader: refuseWith(errOtherFiles)},

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/rpc/vdisk"
-	"drainless/internal/testing/knownissue"
 )
 
 // createRawImage writes disk.raw in a new working directory, and returns its contents.
@@ -219,20 +218,54 @@ func TestRawImagesThatResembleOtherFormatsAreImported(t *testing.T) {
 	}
 }
 
-func TestIntactImageWithALeakedClusterIsImported(t *testing.T) {
-	createRawImage(t)
-	runQEMUImage(t, "convert -f raw -O qcow2 disk.raw disk.qcow2")
-	contents, err := os.ReadFile("disk.qcow2")
+// zeroSecondL2Entry makes the second cluster of the disk unallocated, and leaks its data.
+func zeroSecondL2Entry(t *testing.T, path string) {
+	const l1OffsetField, offsetMask = 40, 1<<56 - 1
+	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
-	// The appended cluster has a 16-bit reference count of 1, and no table entry.
-	const refcountTableOffsetField, clusterBytes = 48, 64 << 10
-	blockOffset := binary.BigEndian.Uint64(contents[binary.BigEndian.Uint64(contents[refcountTableOffsetField:]):])
-	binary.BigEndian.PutUint16(contents[int(blockOffset)+len(contents)/clusterBytes*2:], 1)
-	writeFile(t, "disk.qcow2", append(contents, bytes.Repeat([]byte{1}, clusterBytes)...))
-	if _, err = readSource(t, "disk.qcow2"); err != nil {
-		require.ErrorIs(t, err, errLeakedClusters)
+	entryOffset := binary.BigEndian.Uint64(contents[binary.BigEndian.Uint64(contents[l1OffsetField:]):])&offsetMask + qcow2EntryBytes
+	require.NotZero(t, binary.BigEndian.Uint64(contents[entryOffset:]))
+	patchFile(t, path, int(entryOffset), string(make([]byte, qcow2EntryBytes)))
+}
+
+func TestOnlyTheLeaksOfDroppedBitmapsAreAccepted(t *testing.T) {
+	t.Chdir(t.TempDir())
+	expected := bytes.Repeat([]byte{7}, 1<<20)
+	writeFile(t, "disk.raw", expected)
+	for _, clusterSize := range []string{"512", "64k"} {
+		runQEMUImage(t, "create -f qcow2 -o cluster_size="+clusterSize+" disk.qcow2 1M")
+		runQEMUImage(t, "bitmap --add disk.qcow2 first")
+		runQEMUImage(t, "bitmap --add -g 512 disk.qcow2 second-bitmap")
+		runQEMUImage(t, "convert -n -f raw -O qcow2 disk.raw disk.qcow2")
+		runQEMUImage(t, "amend -o compat=0.10 disk.qcow2")
+		require.EqualError(t, exec.Command("qemu-img", "check", "disk.qcow2").Run(), "exit status 3")
+		contents, err := readSource(t, "disk.qcow2")
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, contents))
+
+		intact, err := os.ReadFile("disk.qcow2")
+		require.NoError(t, err)
+		extensionOffset := bytes.Index(intact, binary.BigEndian.AppendUint32(nil, qcow2BitmapsExtension)) + 8
+		directoryOffset := int(binary.BigEndian.Uint64(intact[extensionOffset+16:]))
+		// These are the count of bitmaps, the directory's size and offset, and the first table's offset and size.
+		for _, fieldOffset := range []int{extensionOffset, extensionOffset + 8, extensionOffset + 16, directoryOffset, directoryOffset + 8} {
+			patchFile(t, "disk.qcow2", fieldOffset, "\xff\xff")
+			_, err = readSource(t, "disk.qcow2")
+			require.Error(t, err, fieldOffset)
+			writeFile(t, "disk.qcow2", intact)
+		}
+		zeroSecondL2Entry(t, "disk.qcow2")
+		requireRefusal(t, "disk.qcow2", "no table refers to")
 	}
-	knownissue.ExpectFailure(t, "amended-qcow2-is-refused", err)
+}
+
+// A writer that dies between a cluster's data and its table entry leaves the same bytes as the loss of that entry.
+func TestLeakOfACrashedWriterIsRefusedLikeAZeroedEntry(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeFile(t, "disk.raw", bytes.Repeat([]byte{7}, 128<<10))
+	runQEMUImage(t, "convert -f raw -O qcow2 disk.raw disk.qcow2")
+	zeroSecondL2Entry(t, "disk.qcow2")
+	requireRefusal(t, "disk.qcow2", "no table refers to")
 }
 
 func TestTruncatedImagesAreRefused(t *testing.T) {
