@@ -231,10 +231,11 @@ func (e *Engine) checkZeroLimit(s *segment, write *Write) error {
 	return errAllocationLimit
 }
 
-func (s *space) countRefusal(purpose Purpose, err error) {
+func (s *space) countRefusal(write *Write, err error) {
 	switch {
 	case !errors.Is(err, ErrFull), errors.Is(err, errBulkLimit): // The node is not full for guests.
-	case purpose == PurposeRepair:
+	case write.IsBulk && errors.Is(err, ErrBacklogLimit): // The import waits for its own writes to settle.
+	case write.Purpose == PurposeRepair:
 		s.refusedRepairCount++
 	default:
 		s.refusedWriteCount++

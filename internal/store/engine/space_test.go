@@ -207,6 +207,27 @@ func TestBulkWritesLeaveGuestsTheirSpace(t *testing.T) {
 	}
 }
 
+func TestBacklogOfAnImportDoesNotCountAsAFullNode(t *testing.T) {
+	const fileBytes, fileCount, writeBlockCount, oldWriteCount = 1 << 20, 40, 16, 256
+	for _, isBulk := range []bool{false, true} {
+		system := NewMemoryFileSystem()
+		system.SetCapacity(fileCount * fileBytes)
+		e := openEngine(t, system, fileBytes)
+		var err error
+		for sequence := uint64(1); err == nil; sequence++ {
+			runUntilIdle(t, e)
+			write := newWrite(testKey, Extent{newVersion(1, sequence), sequence % oldWriteCount * writeBlockCount, writeBlockCount, false})
+			write.IsBulk = isBulk
+			if _, err = e.Write(testKey, write); sequence <= oldWriteCount {
+				require.NoError(t, err)
+				settleSequence(t, e, sequence)
+			}
+		}
+		require.ErrorIs(t, err, ErrBacklogLimit)
+		require.Equal(t, isBulk, e.GetStatistics().RefusedWriteCount == 0)
+	}
+}
+
 func TestBulkWritesReplaceTheDataOfASegmentAboveTheirLimit(t *testing.T) {
 	const fileBytes, fileCount, writeBlockCount, oldWriteCount = 1 << 20, 40, 16, 32
 	system := NewMemoryFileSystem()

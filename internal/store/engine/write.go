@@ -53,7 +53,7 @@ func (e *Engine) storeWrites(key SegmentKey, writes []Write, isSettled bool) (po
 	defer e.publishWriteLoad()
 	for index := range writes {
 		if err := e.storeWrite(key, &writes[index], isSettled, equalVersions[index], copier); err != nil {
-			e.space.countRefusal(writes[index].Purpose, err)
+			e.space.countRefusal(&writes[index], err)
 			return position, index, err
 		}
 		position = e.appliedPosition
