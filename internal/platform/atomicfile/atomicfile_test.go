@@ -125,3 +125,26 @@ func TestNamedTemporaryFileIsCommittedOrRemoved(t *testing.T) {
 	require.Len(t, entries, 1)
 	require.FileExists(t, path)
 }
+
+func TestNamedFileOfAKilledWriterIsRemovedByTheNextOne(t *testing.T) {
+	directory := t.TempDir()
+	createFile := func(name, contents string) *pendingFile {
+		pending, err := createNamedFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		t.Cleanup(pending.discard)
+		require.NoError(t, WriteBytes([]byte(contents))(pending.File))
+		return pending
+	}
+	otherMachinePath := filepath.Join(directory, temporaryPrefix+"partial-00000000-1")
+	require.NoError(t, os.WriteFile(otherMachinePath, []byte("partial"), 0o600))
+	killed, running, starting := createFile("monday", "partial"), createFile("other", "partial"), createFile("third", "")
+	// SIGKILL only closes the file. The third writer has not taken its lock yet.
+	require.NoError(t, errors.Join(killed.Close(), starting.Close()))
+	require.FileExists(t, killed.temporaryPath)
+
+	createFile("tuesday", "")
+	require.NoFileExists(t, killed.temporaryPath)
+	for _, path := range []string{running.temporaryPath, starting.temporaryPath, otherMachinePath} {
+		require.FileExists(t, path)
+	}
+}

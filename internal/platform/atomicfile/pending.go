@@ -3,7 +3,9 @@ package atomicfile
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,12 +36,38 @@ func createPendingFile(path string) (*pendingFile, error) {
 	return &pendingFile{File: os.NewFile(uintptr(descriptor), path)}, nil
 }
 
+// createNamedFile locks the file until it is closed. It first removes those that killed processes of this machine have left in the directory.
 func createNamedFile(path string) (*pendingFile, error) {
-	file, err := os.CreateTemp(getDirectory(path), temporaryPrefix)
+	// The locks of another machine may be invisible, as on NFS with nolock.
+	hostname, err := os.Hostname()
 	if err != nil {
 		return nil, err
 	}
+	directory, prefix := getDirectory(path), fmt.Sprintf("%spartial-%08x-", temporaryPrefix, crc32.ChecksumIEEE([]byte(hostname)))
+	entries, _ := os.ReadDir(directory) // A writer need not be able to list it.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) && entry.Type().IsRegular() {
+			removeAbandonedFile(directory + "/" + entry.Name())
+		}
+	}
+	file, err := os.CreateTemp(directory, prefix)
+	if err != nil {
+		return nil, err
+	}
+	_ = unix.Flock(int(file.Fd()), unix.LOCK_EX) // On a file system without locks, removeAbandonedFile gets none either.
 	return &pendingFile{File: file, temporaryPath: file.Name()}, nil
+}
+
+// removeAbandonedFile keeps an empty file, which its writer may be about to lock.
+func removeAbandonedFile(path string) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.Size() > 0 && unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+		_ = os.Remove(path) // The next writer tries again.
+	}
 }
 
 // moveTo gives the synced file another temporary name, and closes it.

@@ -6,6 +6,6 @@
 
 **Fix.** Without that directory, `atomicfile` creates a named file, as on NFS. `AT_EMPTY_PATH` was rejected, since it needs a capability before Linux 6.10.
 
-**Cost.** One `stat` per replaced file. Without `/proc`, a killed export leaves its hidden file.
+**Cost.** One `stat` per replaced file. Without `/proc`, a killed export leaves its hidden file until the next one.
 
 **Test.** `TestFileIsReplacedWithoutProc`.

@@ -6,6 +6,8 @@
 
 **Fix.** `atomicfile` creates it with `O_TMPFILE`, and links it only when it is complete and synced. That replaces the library `renameio`, which has no such mode.
 
-**Cost.** One more system call per file. A file system without unnamed files, such as NFS, still gets a named one, and so keeps the fault. So does a kill between the link and the rename.
+A file system without unnamed files, such as NFS, still gets a named one. Its writer locks it, and the same machine's next writer in that directory removes each such file that is unlocked and not empty. Another machine's are left alone, since NFS may hide its locks.
 
-**Test.** `TestKilledWriterLeavesNoTemporaryFile` and `TestNamedTemporaryFileIsCommittedOrRemoved`.
+**Cost.** One more system call per file, and one listing of the directory for a named one. That file stays until the next write. A kill between the link and the rename still leaves a complete file.
+
+**Test.** `TestKilledWriterLeavesNoTemporaryFile`, `TestNamedTemporaryFileIsCommittedOrRemoved` and `TestNamedFileOfAKilledWriterIsRemovedByTheNextOne`. No test has a real NFS server.
