@@ -112,8 +112,12 @@ func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, d
 
 // writeBackup replaces the image and its manifest together.
 func writeBackup(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantSnapshotResponse, backup *image.Backup, overwrite bool, progress *image.Progress) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	go watchRevocation(ctx, fail, func() error {
+		_, err := client.ListDisks(ctx, &apiv1.ListDisksRequest{Page: &apiv1.Page{Size: 1}})
+		return err
+	})
 	storePool := pool.New(pool.Config{Transport: client.GetTransport(), Verifier: client.GetTransport().GrantVerifier(), Logger: slog.New(slog.DiscardHandler)})
 	defer storePool.Close()
 	source, err := image.OpenSnapshot(ctx, storePool, grant.Grant, grant.Segments, grant.SizeBytes)

@@ -77,13 +77,27 @@ func useDisk(command *cobra.Command, client *apiclient.Client, name string, sour
 	return nil
 }
 
-// renewDiskGrant runs until ctx ends, or until it has called fail because the disk was deleted or the grant superseded.
+// renewDiskGrant runs until ctx ends, or until it has called fail because the disk was deleted, the grant superseded or the certificate revoked.
 func renewDiskGrant(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantDiskResponse, fail context.CancelCauseFunc) {
-	for clock.Sleep(ctx, grantRenewalInterval) == nil {
+	watchRevocation(ctx, fail, func() error {
 		_, err := client.RenewDiskGrant(ctx, &apiv1.RenewDiskGrantRequest{DiskId: grant.Disk.Id, GrantNumber: grant.GrantNumber})
 		if code := status.Code(err); code == codes.NotFound || code == codes.FailedPrecondition {
 			fail(err)
 		}
+		return err
+	})
+}
+
+// watchRevocation repeats call until ctx ends, and fails a copy whose certificate the controller refuses. Store nodes close their links without a cause.
+// One refusal is not enough, since the next call connects again, with a certificate that may have replaced the revoked one.
+func watchRevocation(ctx context.Context, fail context.CancelCauseFunc, call func() error) {
+	for wasDenied := false; clock.Sleep(ctx, grantRenewalInterval) == nil; {
+		err := call()
+		isDenied := status.Code(err) == codes.PermissionDenied
+		if isDenied && wasDenied {
+			fail(err)
+		}
+		wasDenied = isDenied
 	}
 }
 

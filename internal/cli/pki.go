@@ -67,12 +67,13 @@ func newPKIRequestCommand() *cobra.Command {
 	command := &cobra.Command{Use: "request ROLE NAME", Short: "Write a node's keys and a signing request for an external CA", Args: CheckArguments}
 	authorityDirectory := bindRequiredFlag(command, "authority-directory", "directory that 'pki init' created, for its grant key")
 	directory := bindRequiredFlag(command, "pki-directory", "directory for the credentials; an existing node.key is kept")
+	replacesKey := command.Flags().Bool("new-key", false, "replace an existing node.key, as you must if it may be stolen")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		identity, err := parseIdentity(arguments)
 		if err != nil {
 			return err
 		}
-		path, err := pki.WriteRequest(*authorityDirectory, *directory, identity)
+		path, err := pki.WriteRequest(*authorityDirectory, *directory, identity, *replacesKey)
 		if err != nil {
 			return err
 		}

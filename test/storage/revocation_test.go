@@ -5,10 +5,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/pki"
@@ -152,4 +155,31 @@ func TestRevokedHostLosesItsOpenConnections(t *testing.T) {
 	require.NoError(t, c.ReissueCertificate(host))
 	c.WaitUntil("the host has joined with its new certificate", func() bool { return c.GetHost(host.Name).IsConnected })
 	c.WaitForRequests("db", 100)
+}
+
+var exportGrantPattern = regexp.MustCompile(`msg=audit.*alice.*\bGrant(Disk|Snapshot)\b`)
+
+func TestExportOfARevokedOperatorFailsWithTheCause(t *testing.T) {
+	c := startCluster(t, clusterOptions{storageLatency: time.Millisecond})
+	directory := filepath.Join(t.TempDir(), "alice")
+	require.NoError(t, c.IssueCredentials(directory, pki.RoleOperator, "alice"))
+	c.importDisk("data", 1)
+	c.RunCommand("snapshot", "create", "first", "--disk=data")
+	c.setStorageLatency(time.Hour)
+	logPath := c.GetNode("controller-0").LogPath
+	var exports sync.WaitGroup
+	for _, flags := range [][]string{nil, {"--snapshot=first"}} {
+		arguments := append([]string{"disk", "export", "data", filepath.Join(t.TempDir(), "export")}, flags...)
+		exports.Go(func() {
+			output, err := c.tryCommandAs(directory, arguments...)
+			assert.Error(t, err)
+			assert.Contains(t, output, "was revoked")
+		})
+	}
+	defer exports.Wait()
+	c.WaitUntil("both exports have their grants", func() bool {
+		log, _ := os.ReadFile(logPath)
+		return len(exportGrantPattern.FindAll(log, -1)) == 2
+	})
+	c.RunCommand("pki", "revoke", "operator", "alice")
 }

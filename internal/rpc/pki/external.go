@@ -35,10 +35,9 @@ func ImportAuthority(directory, certificatePath, keyPath string) error {
 	return writeAuthority(directory, authority.Certificate[0], authority.PrivateKey)
 }
 
-// WriteRequest writes a node's keys and a signing request for an external CA, and
-// returns the request's path. It keeps that node's existing key, so that a running
-// node's certificate stays valid until the new one replaces it.
-func WriteRequest(authorityDirectory, outputDirectory string, identity Identity) (string, error) {
+// WriteRequest writes a node's keys and a signing request for an external CA, and returns the request's path. Without
+// replacesKey it keeps that node's existing key, so that a running node's certificate stays valid until the new one replaces it.
+func WriteRequest(authorityDirectory, outputDirectory string, identity Identity, replacesKey bool) (string, error) {
 	if err := identity.Validate(); err != nil {
 		return "", err
 	}
@@ -46,7 +45,7 @@ func WriteRequest(authorityDirectory, outputDirectory string, identity Identity)
 		return "", err
 	}
 	key, err := readKey[crypto.Signer](filepath.Join(outputDirectory, keyFile), x509.ParsePKCS8PrivateKey)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && isKeyOfAnotherNode(outputDirectory, key, identity) {
+	if replacesKey || errors.Is(err, fs.ErrNotExist) || err == nil && isKeyOfAnotherNode(outputDirectory, key, identity) {
 		if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err == nil {
 			err = writePrivateKey(outputDirectory, keyFile, key)
 		}

@@ -1,6 +1,8 @@
 package pki_test
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -36,7 +38,7 @@ func TestReusedDirectoryKeepsNoKeyOfTheEarlierNode(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(staging, "grant.key"))
 
 	requestKey := func(name string) string {
-		_, err := pki.WriteRequest(authority, staging, pki.Identity{Role: pki.RoleHost, Name: name})
+		_, err := pki.WriteRequest(authority, staging, pki.Identity{Role: pki.RoleHost, Name: name}, false)
 		require.NoError(t, err)
 		return readCredential(t, staging, "node.key")
 	}
@@ -46,4 +48,20 @@ func TestReusedDirectoryKeepsNoKeyOfTheEarlierNode(t *testing.T) {
 	require.NotEqual(t, issuedKey, requestedKey)
 	require.Equal(t, requestedKey, requestKey("host-1"))
 	require.NotEqual(t, requestedKey, requestKey("host-2"))
+}
+
+func TestRequestWithANewKeyDoesNotCertifyTheStolenOne(t *testing.T) {
+	authority, directory := pkitest.NewAuthority(t).Directory, t.TempDir()
+	require.NoError(t, pki.Issue(authority, directory, pki.RoleHost, "host-0"))
+	loadPublicKey := func(replacesKey bool) any {
+		_, err := pki.WriteRequest(authority, directory, pki.Identity{Role: pki.RoleHost, Name: "host-0"}, replacesKey)
+		require.NoError(t, err)
+		block, _ := pem.Decode([]byte(readCredential(t, directory, "node.csr")))
+		request, err := x509.ParseCertificateRequest(block.Bytes)
+		require.NoError(t, err)
+		return request.RawSubjectPublicKeyInfo
+	}
+	stolenKey, newKey := loadPublicKey(false), loadPublicKey(true)
+	require.NotEqual(t, stolenKey, newKey)
+	require.Equal(t, newKey, loadPublicKey(false), "node.key is not that of the request")
 }

@@ -85,7 +85,7 @@ func (r Revocation) Contains(certificate CertificateID) bool {
 
 // DescribeRemedy says what replaces certificate, which r contains.
 func (r Revocation) DescribeRemedy(certificate CertificateID) string {
-	const remedy = "it needs a new one from `pki issue`"
+	const remedy = "it needs a new one from `pki issue`, or from `pki request --new-key`"
 	if certificate.NotBeforeUnix >= r.MinNotBeforeUnix {
 		return remedy
 	}
