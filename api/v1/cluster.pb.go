@@ -933,8 +933,8 @@ type RevokeCertificatesRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Hexadecimal. Empty revokes every certificate of this role and name that was issued until now.
 	SerialNumber string `protobuf:"bytes,3,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
-	// Accepts the name of a host or store node that the cluster does not have, and a node's name with
-	// another role. It also states that the certificate exists, so the response never has is_unmatched.
+	// Accepts the name of a host or store node that the cluster does not have, a node's name with another role,
+	// and an unknown operator, viewer or serial number that resembles a known one.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1000,8 +1000,8 @@ func (x *RevokeCertificatesRequest) GetForce() bool {
 
 type RevokeCertificatesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The revocation is in force, but the leader knows no certificate that it matches.
-	// So the name or serial number is wrong, or has not connected to the leader's process.
+	// The revocation is in force, but the leader knows no certificate that it matches. So the name or
+	// serial number is wrong, or has not connected to the leader's process. It is never set with force.
 	IsUnmatched   bool `protobuf:"varint,1,opt,name=is_unmatched,json=isUnmatched,proto3" json:"is_unmatched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

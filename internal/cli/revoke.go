@@ -12,7 +12,7 @@ import (
 func newPKIRevokeCommand() *cobra.Command {
 	command, setRun := newOperatorCommand("revoke ROLE NAME", "Make every node refuse the certificates that a host, store, operator or viewer has had until now")
 	serialNumber := command.Flags().String("serial", "", "revoke only the certificate with this hexadecimal serial number, as in the audit log, whatever its role and name")
-	isForced := command.Flags().Bool("force", false, "succeed also if the cluster knows no such node or certificate")
+	isForced := command.Flags().Bool("force", false, "accept a host or store node that the cluster does not have, or a name or serial number that resembles another one")
 	return setRun(func(command *cobra.Command, client *apiclient.Client, arguments []string) error {
 		identity, err := parseIdentity(arguments)
 		if err != nil {
@@ -35,10 +35,9 @@ func newPKIRevokeCommand() *cobra.Command {
 			scope = fmt.Sprintf("any host, store, operator or viewer certificate with serial number %s, whatever its name", *serialNumber)
 		}
 		if response.IsUnmatched {
-			return fmt.Errorf("no matching certificate has connected since the leading controller started, so this may have revoked nothing. "+
-				"Check the role, name and serial number against the certificate or the audit log, and add --force if they are right. The revocation is in force for %s", scope)
+			command.PrintErrln("No such certificate has connected since the leading controller started. If the role, name or serial number is wrong, this has revoked nothing.")
 		}
-		return PrintResult(command, map[string]string{"role": request.Role, "name": request.Name, "serial_number": *serialNumber},
-			"Revoked %s. Each connected node enforces this within seconds.", scope)
+		return PrintResult(command, map[string]any{"role": request.Role, "name": request.Name, "serial_number": *serialNumber, "is_unmatched": response.IsUnmatched},
+			"Revoked %s. The cluster has no list of issued certificates, so check that the intended one is refused. Each connected node enforces this within seconds.", scope)
 	})
 }

@@ -40,8 +40,6 @@ type modelCertificate struct {
 	clockOffset  time.Duration
 	transport    *transport.Transport
 	isRevoked    bool
-	// isKnown is set if the controller's process has accepted it.
-	isKnown bool
 }
 
 type revocationModel struct {
@@ -108,7 +106,6 @@ func (m *revocationModel) checkCertificate(c *modelCertificate) {
 	}
 	_, err = client.ListDisks(m.Context, &apiv1.ListDisksRequest{})
 	require.Equal(m.T, expectedCode, status.Code(err), "certificate %d of %s: %v", c.serialNumber, c.name, err)
-	c.isKnown = c.isKnown || err == nil
 }
 
 // revokeCertificates checks what the command has revoked at once. It uses no other certificate, so a new leader has not seen those.
@@ -121,19 +118,12 @@ func (m *revocationModel) revokeCertificates(isBySerial bool) {
 		m.revokedNames[target.name] = true
 	}
 	m.T.Log(arguments)
-	matched := slices.DeleteFunc(slices.Clone(m.certificates), func(c *modelCertificate) bool {
-		return isBySerial && c.serialNumber != target.serialNumber || !isBySerial && c.name != target.name
-	})
-	if output, err := m.TryCommand(arguments...); err != nil {
-		require.Contains(m.T, output, unmatchedError)
-		require.False(m.T, slices.ContainsFunc(matched, func(c *modelCertificate) bool { return c.isKnown }), output)
-	}
-	for _, c := range matched {
-		c.isRevoked = true
-		m.checkCertificate(c)
-	}
-	if isBySerial {
-		m.requireFailure(unmatchedError, "pki", "revoke", "operator", target.name, fmt.Sprintf("--serial=1%02x", target.serialNumber))
+	m.RunCommand(arguments...)
+	for _, c := range m.certificates {
+		if isBySerial && c.serialNumber == target.serialNumber || !isBySerial && c.name == target.name {
+			c.isRevoked = true
+			m.checkCertificate(c)
+		}
 	}
 }
 
@@ -154,9 +144,6 @@ func (m *revocationModel) waitUntilShared() {
 func (m *revocationModel) injectFault() {
 	m.waitUntilShared()
 	fault := []string{"restore", "restore", "kill the controller", "wipe a store node", "back up"}[m.random.IntN(5)]
-	for _, c := range m.certificates {
-		c.isKnown = c.isKnown && fault != "restore" && fault != "kill the controller"
-	}
 	switch m.T.Log(fault); fault {
 	case "restore":
 		m.restore()

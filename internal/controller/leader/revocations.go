@@ -1,12 +1,16 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
 	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -89,6 +93,9 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 	if err != nil {
 		return nil, apicall.NewInvalidError("%v", err)
 	}
+	if similar, isFound := s.Credentials.GetRevocations().FindSimilarSerialNumber(serialNumber); isFound && !request.Force {
+		return nil, status.Errorf(codes.NotFound, "serial number %s has not connected to this controller, but %s has; nothing was revoked; use --force if a certificate has exactly this number", serialNumber, similar)
+	}
 	caller, _ := transport.GetPeer(ctx) // The server has authenticated it.
 	authorityIDs := s.Credentials.ListAuthorityIDs()
 	response, err := serveCall(ctx, s, request, callOptions{}, func(c *core.Core, _ *apiv1.RevokeCertificatesRequest) (*apiv1.RevokeCertificatesResponse, error) {
@@ -104,7 +111,7 @@ func (s *Service) RevokeCertificates(ctx context.Context, request *apiv1.RevokeC
 			return nil, apicall.NewStateError("that would revoke the certificate of this call; use another operator's, or name the serial number of another one")
 		}
 		if request.SerialNumber == "" && !request.Force {
-			if err := c.Machines.CheckRevokedName(entry.Identity); err != nil {
+			if err := cmp.Or(c.Machines.CheckRevokedName(entry.Identity), s.checkRevokedUser(entry.Identity)); err != nil {
 				return nil, err
 			}
 		}
@@ -125,6 +132,14 @@ func (s *Service) hasCertificate(c *core.Core, identity pki.Identity, serialNumb
 		return true // CheckRevokedName has found the node.
 	}
 	return s.Credentials.GetRevocations().HasAccepted(identity, serialNumber) || serialNumber != "" && c.Machines.GetHostCertificate(identity).SerialNumber == serialNumber
+}
+
+// checkRevokedUser returns an error if identity is probably a mistyped operator or viewer.
+func (s *Service) checkRevokedUser(identity pki.Identity) error {
+	if similar, isFound := s.Credentials.GetRevocations().FindSimilarUser(identity); isFound {
+		return status.Errorf(codes.NotFound, "%s has not connected to this controller, but %s has; nothing was revoked; use --force if a certificate has exactly this role and name", identity, similar)
+	}
+	return nil
 }
 
 // listSparedSerialNumbers returns the scoped ones of the certificates in use that the time of entry misses, because their issuer's clock was ahead.

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"drainless/internal/rpc/vdisk"
@@ -12,6 +13,9 @@ const (
 	maxSharedCountPerRole = 256
 	maxUserCount          = 10_000
 	maxSerialNumberCount  = 100_000
+	// Serial numbers with minRandomDigitCount hexadecimal digits resemble each other only by a typing error,
+	// except in the last counterDigitCount, which a CA may increment. No two share minPartDigitCount by chance.
+	minRandomDigitCount, counterDigitCount, minPartDigitCount = 24, 6, 12
 )
 
 // certificateUsage is what a controller knows of the certificates in use, for a later revocation. Its keys are normalized.
@@ -99,4 +103,59 @@ func (l *RevocationList) HasAccepted(peer Identity, serialNumber string) bool {
 		return l.usage.users[peer] || len(future) > 0
 	}
 	return l.usage.serialNumbers[serialNumber] || slices.ContainsFunc(future, func(other CertificateID) bool { return other.SerialNumber == serialNumber })
+}
+
+// FindSimilarUser returns an operator or viewer for which user is probably a typing error. It finds none if user is known itself.
+func (l *RevocationList) FindSimilarUser(user Identity) (similar Identity, isFound bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	user = normalizeIdentity(user)
+	if _, isRevoked := l.byIdentity[user]; isRevoked || !user.Role.IsRevokedInAnyCase() || l.usage.users[user] || l.usage.futureCertificates[user] != nil {
+		return similar, false
+	}
+	for other := range l.usage.users {
+		if (other.Name == user.Name || other.Role == user.Role && differsByOneEdit(other.Name, user.Name)) && (!isFound || other.Name < similar.Name) {
+			similar, isFound = other, true
+		}
+	}
+	return similar, isFound
+}
+
+// FindSimilarSerialNumber returns an accepted one of which serialNumber is a truncated or mistyped copy. It finds none if serialNumber is known itself.
+func (l *RevocationList) FindSimilarSerialNumber(serialNumber string) (similar string, isFound bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(serialNumber) < minPartDigitCount || l.usage.serialNumbers[serialNumber] || l.serialNumbers[serialNumber] != nil {
+		return "", false
+	}
+	for other := range l.usage.serialNumbers {
+		if len(other) < minRandomDigitCount || len(other) == len(serialNumber) && strings.HasPrefix(serialNumber, other[:len(other)-counterDigitCount]) {
+			continue
+		}
+		if strings.HasPrefix(other, serialNumber) || strings.HasSuffix(other, serialNumber) || isOneEdit(trimCommonEnds(other, serialNumber)) {
+			return other, true
+		}
+	}
+	return "", false
+}
+
+// differsByOneEdit does not count a difference in digits alone, since numbered names are no typing errors of each other.
+func differsByOneEdit(first, second string) bool {
+	first, second = trimCommonEnds(first, second)
+	return strings.Trim(first+second, "0123456789") != "" && isOneEdit(first, second)
+}
+
+func trimCommonEnds(first, second string) (string, string) {
+	for first != "" && second != "" && first[0] == second[0] {
+		first, second = first[1:], second[1:]
+	}
+	for first != "" && second != "" && first[len(first)-1] == second[len(second)-1] {
+		first, second = first[:len(first)-1], second[:len(second)-1]
+	}
+	return first, second
+}
+
+// isOneEdit takes the results of trimCommonEnds. It accepts one inserted, deleted or replaced byte, and two swapped ones.
+func isOneEdit(first, second string) bool {
+	return max(len(first), len(second)) == 1 || len(first) == 2 && len(second) == 2 && first[0] == second[1] && first[1] == second[0]
 }

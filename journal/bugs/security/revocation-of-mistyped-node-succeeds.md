@@ -8,12 +8,15 @@
 
 **Fix.** The leader refuses a host or store node that it does not have, and a node's name with another role, and names the similar node. `--force` is for a certificate that never joined. Matching nodes in any case was rejected, since two can differ only in that.
 
-**Operators, viewers and serial numbers.** Certificates are issued offline, so a leaked one that has never connected looks exactly like a misspelled one, and its revocation must work.
-The leader therefore stores the revocation either way, and answers `is_unmatched` unless its process has accepted such a certificate, or a host's record or a token of a future certificate has it. The command then exits with 1, unless it has `--force`.
+**Operators and viewers.** The leader refuses an unknown one that has the name of one that has called its process, in the other role or with one typing error. Numbered names do not count.
+Refusing every unknown name or serial number was rejected: certificates are issued offline, so a leaked one that has never connected looks exactly like a misspelled one, and its revocation must work.
 
-**Tried first.** Refusing only a name or number that resembled a known one, by one typing error or a truncation. Any other mistake still exited with 0, and the refusal left an unused certificate with a similar name valid.
+**Serial numbers.** The leader refuses a truncated copy of a long one that its process has accepted, and one with a typing error before the last 6 digits. A CA that draws or increments its numbers issues no such pair. A controller keeps up to 100,000 of them in memory, some 10 MB.
 
-**Cost.** A script that revokes an unused certificate, or one that has not connected since a restart or failover of the leader, needs `--force`. So do five of the testers' scripts, two of which revoke certificates that were never issued. Copies with that flag pass.
-The API call still succeeds. A token for each user's certificate would outlast a failover, but every cluster's nodes would then store and exchange a list, and short-lived certificates would grow it without bound.
+**Open** (`revocation-of-unissued-certificate-succeeds`). A dissimilar name or an unrelated number still exits with 0. The command says that no such certificate has connected, and the API answers `is_unmatched`.
 
-**Test.** `TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore`, `TestRandomRevocationsMatchASet` and `TestOnlyAConnectionProvesThatACertificateExists`.
+**The attempt.** The commit "Fail pki revoke if no known certificate matches" stored the revocation either way, and exited with 1 unless the leader's process had accepted such a certificate. Its tests passed, but it failed commands that had revoked the right certificate: each unused one, which 0.4.0 documents, and each that had not connected since a restart or failover. Five of the testers' scripts stopped at that step. It was undone.
+
+**Why no rule is exact.** Certificates are issued offline, also by other CAs. The cluster's state and the request are the same whether an unused certificate exists or not, so one of the two exit codes is wrong. Only a further argument, such as the certificate's file, would tell them apart, and existing calls have none.
+
+**Test.** `TestRevokedOperatorIsRefusedOnOpenConnectionsAndAfterARestore`, `TestOnlyAnUnknownNameWithOneTypingErrorHasASimilarUser` and `TestOnlyAMiscopiedRandomSerialNumberHasASimilarOne`. `TestRevocationOfACertificateThatWasNeverIssuedFails` is expected to fail.
