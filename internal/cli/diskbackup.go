@@ -99,6 +99,9 @@ func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, d
 	stop := StartProgress(command, describe)
 	err = writeBackup(command.Context(), client, grant, backup, overwrite, &progress)
 	stop()
+	if err != nil {
+		err = preferDenial(err, checkAccess(command.Context(), client))
+	}
 	if lostRanges := progress.ListLostRanges(); err == nil && len(lostRanges) > 0 {
 		// The manifest is empty.
 		err = errors.Join(reportLostRanges(command, lostRanges, path), os.Remove(path+image.ManifestSuffix))
@@ -110,14 +113,19 @@ func (e *snapshotExport) run(command *cobra.Command, client *apiclient.Client, d
 	return PrintResult(command, result, "%s", describe(command.Context()))
 }
 
+// checkAccess makes a call that every valid operator may make.
+func checkAccess(ctx context.Context, client *apiclient.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	_, err := client.ListDisks(ctx, &apiv1.ListDisksRequest{Page: &apiv1.Page{Size: 1}})
+	return err
+}
+
 // writeBackup replaces the image and its manifest together.
 func writeBackup(ctx context.Context, client *apiclient.Client, grant *apiv1.GrantSnapshotResponse, backup *image.Backup, overwrite bool, progress *image.Progress) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	go watchRevocation(ctx, fail, func() error {
-		_, err := client.ListDisks(ctx, &apiv1.ListDisksRequest{Page: &apiv1.Page{Size: 1}})
-		return err
-	})
+	go watchRevocation(ctx, fail, func() error { return checkAccess(ctx, client) })
 	storePool := pool.New(pool.Config{Transport: client.GetTransport(), Verifier: client.GetTransport().GrantVerifier(), Logger: slog.New(slog.DiscardHandler)})
 	defer storePool.Close()
 	source, err := image.OpenSnapshot(ctx, storePool, grant.Grant, grant.Segments, grant.SizeBytes)

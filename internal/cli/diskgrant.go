@@ -68,7 +68,7 @@ func useDisk(command *cobra.Command, client *apiclient.Client, name string, sour
 	}
 	switch _, releaseErr := client.ReleaseDisk(releaseCtx, release); {
 	case err != nil:
-		return fmt.Errorf("disk %s: %w", name, err)
+		return fmt.Errorf("disk %s: %w", name, preferDenial(err, releaseErr))
 	case releaseErr != nil && release.IsImportComplete:
 		return fmt.Errorf("the controller has not recorded the import of disk %s as complete: %w", name, releaseErr)
 	case releaseErr != nil:
@@ -99,6 +99,14 @@ func watchRevocation(ctx context.Context, fail context.CancelCauseFunc, call fun
 		}
 		wasDenied = isDenied
 	}
+}
+
+// preferDenial returns the controller's refusal of a later call, if any, as the cause of a copy's error.
+func preferDenial(copyErr, callErr error) error {
+	if status.Code(callErr) == codes.PermissionDenied {
+		return callErr
+	}
+	return copyErr
 }
 
 // requestImportSpace calls request with the space that source needs in a disk of diskBytes. It reads the
