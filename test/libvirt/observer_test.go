@@ -32,6 +32,7 @@ type observer struct {
 
 type qemuProcess struct {
 	host                 *host
+	monitor              net.Conn
 	domainName           string
 	isRunning, hasExited bool
 	// firstRunTime and lastRunTime are zero unless it has run. Both are from QEMU's events where there is one.
@@ -64,7 +65,7 @@ func (o *observer) listen(h *host) {
 	o.t.Cleanup(func() { listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			p := &qemuProcess{host: h}
+			p := &qemuProcess{host: h, monitor: conn}
 			o.update(func() { o.processes = append(o.processes, p) })
 			go o.watchProcess(p, conn)
 		}

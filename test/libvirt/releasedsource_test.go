@@ -134,3 +134,19 @@ func TestASourceThatTheMonitorResumesBeforeTheHandoffKeepsItsGuest(t *testing.T)
 		})
 	}
 }
+
+// Such a source is frozen, so libvirt notices its end only at its next poll.
+func TestAGuestWithoutAStartedDiskReturnsAtOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it boots a guest")
+	}
+	t.Parallel()
+	d := startCluster(t, 2).createDomain("database")
+	d.boot()
+	d.unbindDisks()
+	const migrationCount = 8
+	for range migrationCount {
+		d.RunCommand("vm", "migrate", d.name, "--attempts=1")
+	}
+	require.Len(t, d.listMigrations(d.name), migrationCount)
+}

@@ -16,6 +16,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/handoff"
+	"drainless/internal/platform/clock"
 	"drainless/internal/vmm"
 	"drainless/internal/vmm/libvirt/domainxml"
 	"drainless/internal/vmm/libvirt/imageid"
@@ -28,6 +29,8 @@ const (
 	downtimeDivisor = 8
 	abortTimeout    = 5 * time.Second
 	tapsTimeout     = time.Second
+	// libvirt polls for the end of a source's process every 200 ms, and ends that migration's job afterwards.
+	busyDomainTimeout, busyDomainInterval = 3 * time.Second, 50 * time.Millisecond
 )
 
 var errOtherSender = errors.New("the destination is receiving a domain that this host does not send")
@@ -77,7 +80,7 @@ func (i *instance) PrepareMigration(ctx context.Context, stream vmm.Stream, opti
 		}
 		uri := report.URI
 		job := i.startJob(i.ctx, func(client *golibvirt.Libvirt, domain golibvirt.Domain) error {
-			return performMigration(client, domain, uri, options)
+			return i.repeatWhileDomainIsBusy(ctx, func() error { return performMigration(client, domain, uri, options) })
 		})
 		i.driver.update(func() { i.job = job })
 	}
@@ -179,6 +182,23 @@ func (i *instance) checkRunning(ctx context.Context) error {
 		return errors.New("the domain is not running; resume it, or save it with 'virsh managedsave'")
 	}
 	return err
+}
+
+// busyDomainPattern matches the refusals of a libvirt that has yet to end the domain's previous migration. They precede the destination's hook "prepare".
+var busyDomainPattern = regexp.MustCompile(`is already active|another migration job is already running`)
+
+// repeatWhileDomainIsBusy stops once the attempt has ended, or has gone on with a migration that an operator has started.
+func (i *instance) repeatWhileDomainIsBusy(ctx context.Context, migrate func() error) error {
+	for deadline := time.Now().Add(busyDomainTimeout); ; {
+		err := migrate()
+		if err == nil || !busyDomainPattern.MatchString(err.Error()) || time.Now().After(deadline) || clock.Sleep(ctx, busyDomainInterval) != nil {
+			return err
+		}
+		var isWaiting bool
+		if i.driver.read(func() { isWaiting = i.isMigrating && !i.mayHaveJob }); !isWaiting {
+			return err
+		}
+	}
 }
 
 func performMigration(client *golibvirt.Libvirt, domain golibvirt.Domain, uri string, options vmm.MigrationOptions) error {

@@ -9,3 +9,4 @@
 **Cost.** One more connection to libvirtd for each outgoing migration. The event takes milliseconds, so a `cont` just at the handoff can still cost a guest without a started disk those milliseconds of its steps.
 
 **Test.** `TestASourceThatTheMonitorResumesBeforeTheHandoffKeepsItsGuest`.
+`TestAResumeOfASourceWithoutAStartedDiskJustBeforeTheHandoff` delays that event with a frozen libvirtd, and is expected to fail, as `resume-at-handoff-without-disk`. Asking libvirtd at the handoff would only shorten the window, and make the destination's lease wait for it.

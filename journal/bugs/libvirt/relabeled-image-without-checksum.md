@@ -9,3 +9,5 @@
 **Cost.** That of the stamp. If 0.4.0 has saved the latest image, only the rings are compared, as before.
 
 **Test.** `TestARelabeledImageIsRefusedWhateverItsRings`, on libvirt. It replaces two expected failures of the block device, which no longer makes this decision.
+
+**Open** for a domain without a stamp, as `relabeled-image-without-stamp`. `TestARelabeledImageWithoutAStamp` gives an older image of preallocated memory the latest id, and is expected to fail.
