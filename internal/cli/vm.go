@@ -111,6 +111,9 @@ func printVMDetails(command *cobra.Command, vm *apiv1.Vm, guest *apiv1.GuestStat
 	}
 	addLibvirtFields(&fields, vm.Spec.GetLibvirt())
 	addQEMUFields(&fields, vm.Spec.GetQemu(), guest.GetQemuMachine())
+	if vm.Spec.GetQemu().HasUEFI() && vm.Spec.UefiVariablesDisk == nil {
+		fields.addField("UEFI variables", "not on the store until the VM's next migration or start, so a power loss can undo their last writes")
+	}
 	fields.addField("Memory", formatBytes(vm.Spec.MemoryBytes))
 	fields.addField("vCPUs", vm.Spec.VcpuCount)
 	addNICFields(&fields, vm.Spec.Nics)

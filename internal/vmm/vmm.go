@@ -95,6 +95,8 @@ type Config struct {
 	// OnGuestState is called from one goroutine whenever the state of a guest that
 	// can still run changes. It does not block, and may be nil.
 	OnGuestState func(state apiv1.GuestState, detail string)
+	// OnBriefStop gets the length of each stop of the guest that avoids a fault of the VMM, and is no pause of a handoff. It may be nil.
+	OnBriefStop func(duration time.Duration)
 	// Flash is nil without Spec.UefiVariablesDisk.
 	Flash *Flash
 	// UEFIVariables is the last value of OnUEFIVariables before a cold start, if any. An empty Flash gets them.

@@ -23,9 +23,8 @@ Drains set the downtime limit. The agent leaves that of an operator's own migrat
 |---|---|
 | A VM just under the bound on vCPUs and queues can miss its deadline. | [Two changes were run](qemu-device-pause.md), and the rest of the pause is QEMU's serial work. A refusal by measured pauses exists for the second miss. One by the first would let a busy host block a drain for good. |
 | QEMU 7.2 can exit in rapid restarts of its agent, and 9.0 is untested. | [Reproduced](../bugs/qemu/old-qemu-exits-in-rapid-agent-restarts.md), and 7.2 is refused by default. Debian packages no 9.0, so it was not run. Refusing it would stop those hosts on a suspicion. |
-| Reported pauses omit the agent's brief stops. | Examined only. Within a migration they occur before QEMU 9.1 or under TCG, or for a woken guest that booted under 0.4.0. The stop at an adoption belongs to no attempt. |
-| A UEFI guest that 0.3.0 booted keeps its variables in a file until it moves or reboots. | Examined only. A running QEMU cannot change the flash's back end, so only a migration helps, and every wave makes one. |
-| A write of a UEFI variable waits up to 16 s after its agent's return. | Examined only. QEMU's NBD client doubles its delay between connections, and has no setting for that. A listening socket that outlives the agent needs one more process for each guest. |
+| An agent's death in a brief stop leaves the guest stopped. | [Sending both commands at once was run](../bugs/qemu/brief-stops-are-unreported.md), and does not prevent it. |
+| A UEFI guest that 0.3.0 booted keeps its variables in a file until it moves or reboots. | `vm show` now says so. It was thought that a running QEMU cannot change the flash's back end. It can: on plain QEMU 10.0 and 11.1, `blockdev-mirror` moved the flash to an NBD export, which then got all writes, and a confined guest of 0.3.0 connected to such a socket. That was not built into the agent. The controller would have to give a running owner the disk, and each adoption would have to finish a mirror, all for guests that have not moved during two upgrades. `vm migrate` has the same effect. |
 | A runtime directory that is restored under running guests can resume a released source. | Asking the replicas for a later fence proves nothing, since that fence follows the destination's first step. It stays unsupported. |
 | A throttled guest was once silent for 341 ms. | Not traced. Other tests shared its CPUs, and [three runs on a quieter machine](../measurements/acceptance-runs.md) had at most 152 ms. |
 | QEMU 10.0 aborted one TCG boot, and hung in another. | [551 boots of plain QEMU](../bugs/qemu/tcg-boot-aborts-on-10-0.md) repeated neither, and TCG is refused by default. |

@@ -37,7 +37,7 @@ The module proxy served neither `github.com/Merovius/nbd` nor `github.com/pojntf
 
 ## Costs
 
-- A VM and its monitor freeze while its own write waits, and for up to 16 s more after an agent's absence.
+- A VM and its monitor freeze while its own write waits. A new agent [ends QEMU's wait for its next connection](../bugs/qemu/uefi-write-waits-for-next-retry.md).
 - A guest that writes variables continuously on a store slower than `--max-pause` can need several attempts to move.
 - The watcher, and the variables in reports and records, stay for guests that e5a5bb6 has booted and that have not moved since.
 - Firmware that commits by programming an erased byte would need another rule.

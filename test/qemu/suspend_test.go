@@ -5,12 +5,16 @@ package qemu
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"drainless/internal/testing/knownissue"
 )
 
 // hideWakeTable gives the table with _WAK a signature that guests ignore, so that they are like those of release 0.4.0.
@@ -109,4 +113,38 @@ func TestWokenGuestPowersOffWhileItsAgentIsDown(t *testing.T) {
 		})
 		v.waitForState("stopped")
 	})
+}
+
+func TestWokenGuestOfAnEarlierReleasePowersOffWhileItsAgentIsDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for the guest's own timeout")
+	}
+	t.Parallel()
+	c := startCluster(t)
+	c.setQEMU("default", "11.1", "")
+	c.hideWakeTable()
+	v := c.createLinuxVM(1, "")
+	v.waitForBootCount(1)
+	v.runUntilEvent("echo mem >/sys/power/state; echo resumed >/dev/ttyS1; poweroff -f -n", "SUSPEND")
+	directory := v.getDirectory()
+	var status struct{ Status string }
+	v.restartAgent(func() {
+		wakeWithoutAgent(t, directory)
+		m, err := dialMonitor(directory)
+		require.NoError(t, err)
+		defer m.socket.Close()
+		// Linux repeats its request once, after 10 s.
+		deadline := time.Now().Add(20 * time.Second)
+		waitUntil(t, "the guest has powered off or given up", func() bool {
+			require.NoError(t, m.execute("query-status", "{}", &status))
+			return status.Status == "shutdown" || time.Now().After(deadline)
+		})
+	})
+	var violation error
+	if output, err := c.tryCommand("vm", "stop", v.name, "--timeout=5s"); err != nil {
+		require.Equal(t, "running", status.Status, output)
+		violation = errors.New("the guest has halted without a power-off")
+	}
+	c.runCommand("vm", "stop", v.name, "--force")
+	knownissue.ExpectFailure(t, "woken-guest-of-earlier-release-halts", violation)
 }

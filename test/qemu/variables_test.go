@@ -206,6 +206,8 @@ func TestUEFIGuestsOfTheReleaseKeepTheirVariables(t *testing.T) {
 		c.binary = program.Binary
 	}
 	require.Nil(t, moved.getVM().Spec.UefiVariablesDisk)
+	const unstoredNotice = "not on the store"
+	require.Contains(t, c.runCommand("vm", "show", moved.name), unstoredNotice)
 	writeVariables("B")
 
 	t.Log("a cold start imports the variables of the record, and the next one has only the disk")
@@ -218,6 +220,7 @@ func TestUEFIGuestsOfTheReleaseKeepTheirVariables(t *testing.T) {
 
 	t.Log("a migration imports those of the running guest")
 	moved.migrate()
+	require.NotContains(t, c.runCommand("vm", "show", moved.name), unstoredNotice)
 	directory := moved.getDirectory()
 	runInGuest(t, directory, formatVariableWrite("C"))
 	c.GetNode("host-1").Kill()
@@ -263,4 +266,24 @@ func TestUEFIGuestHasItsNetworkAfterAColdStartAndAMigration(t *testing.T) {
 	v.migrate()
 	client.waitForReply()
 	c.waitForTapCount(1)
+}
+
+// QEMU tries to connect 0, 1, 3, 7, 15 and 31 s after the write has begun.
+func TestUEFIVariableWriteDoesNotWaitForQEMUsNextRetry(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for QEMU's longest delay")
+	}
+	runOnEachVersion(t, func(t *testing.T, c *testCluster) {
+		v := c.createUEFIVM()
+		directory := v.getDirectory()
+		var startTime time.Time
+		v.restartAgent(func() {
+			startTime = time.Now()
+			require.False(t, tryVariableWrite(t, directory, "Test"))
+			time.Sleep(time.Until(startTime.Add(17 * time.Second)))
+		})
+		v.run("test -s %s/Test-%s", variableDirectory, variableVendor)
+		t.Log("the write took", time.Since(startTime))
+		require.Less(t, time.Since(startTime), 31*time.Second)
+	})
 }

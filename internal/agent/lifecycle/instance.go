@@ -261,6 +261,9 @@ func (i *Instance) newVMMConfig(assignment *nodepb.Assignment) vmm.Config {
 		OnGuestState: func(state apiv1.GuestState, detail string) {
 			i.host.Scheduler.RunCallback(func() { i.host.Machine.HandleGuestState(i, state, detail) })
 		},
+		OnBriefStop: func(duration time.Duration) {
+			i.host.Logger.Info("the guest was stopped outside a migration's pause, to avoid a fault of its VMM", "duration", duration)
+		},
 		DuplicateDiskSockets: i.directory.DuplicateSockets,
 	}
 }

@@ -109,7 +109,7 @@ func (i *instance) restoreACPIRegisters(ctx context.Context) error {
 	if runState, err := i.getRunState(ctx); err != nil || runState != runStateRunning {
 		return cmp.Or(err, errStopInUse)
 	}
-	if err := i.qmp.execute(ctx, "stop", nil, nil); err != nil {
+	if err := i.stopTimed(ctx); err != nil {
 		return err
 	}
 	return errors.Join(i.writeACPIRegisters(ctx), i.continueGuest(ctx))

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"context"
+	"time"
 
 	apiv1 "drainless/api/v1"
 )
@@ -23,7 +24,19 @@ func (i *instance) canLeaveFlashInactive() bool {
 
 func (i *instance) beginBriefStop(ctx context.Context) error {
 	i.isInBriefStop.Store(true)
+	return i.stopTimed(ctx)
+}
+
+// stopTimed stops the guest until continueGuest, which reports the duration.
+func (i *instance) stopTimed(ctx context.Context) error {
+	i.timedStopTime.CompareAndSwap(nil, new(time.Now()))
 	return i.qmp.execute(ctx, "stop", nil, nil)
+}
+
+func (i *instance) reportTimedStop() {
+	if stopTime := i.timedStopTime.Swap(nil); stopTime != nil && i.onBriefStop != nil {
+		i.onBriefStop(time.Since(*stopTime))
+	}
 }
 
 // endBriefStop does nothing without a beginBriefStop, and may be repeated after an error.

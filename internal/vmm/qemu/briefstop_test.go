@@ -3,6 +3,7 @@ package qemu
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,4 +38,19 @@ func TestRingsAreGuardedFromBeforeTheDirtyLogUntilItsEnd(t *testing.T) {
 	close(discarded)
 	require.NoError(t, i.endMigration(t.Context(), discarded))
 	require.False(t, disks.expectsLog)
+}
+
+func TestOnlyTheAgentsOwnStopsAreReportedAsBrief(t *testing.T) {
+	i, _ := newScriptedInstance(t)
+	var durations []time.Duration
+	i.onBriefStop = func(duration time.Duration) { durations = append(durations, duration) }
+	require.NoError(t, i.beginBriefStop(t.Context()))
+	time.Sleep(time.Millisecond)
+	require.NoError(t, i.endBriefStop(t.Context()))
+	require.Len(t, durations, 1)
+	require.GreaterOrEqual(t, durations[0], time.Millisecond)
+	require.NoError(t, i.continueGuest(t.Context()))
+	require.Len(t, durations, 1, "the end of a migration's pause was reported")
+	require.NoError(t, i.restartDisks(t.Context()))
+	require.Len(t, durations, 2)
 }

@@ -83,6 +83,9 @@ type instance struct {
 	hasResetSinceStop atomic.Bool
 	// isInBriefStop is true from beginBriefStop until endBriefStop.
 	isInBriefStop atomic.Bool
+	// timedStopTime is not nil from stopTimed until the guest continues. onBriefStop is that of vmm.Config, or nil.
+	timedStopTime atomic.Pointer[time.Time]
+	onBriefStop   func(time.Duration)
 	// hasStaleDirtyLog is true from the end of a migration in which the guest has suspended until endStaleDirtyLog.
 	hasStaleDirtyLog atomic.Bool
 
@@ -149,6 +152,7 @@ func (i *instance) handleEvent(name string, data json.RawMessage, eventTime time
 }
 
 func (i *instance) prepareLaunch(ctx context.Context, config vmm.Config) (err error) {
+	i.onBriefStop = config.OnBriefStop
 	if err := cmp.Or(i.saveMachine(), shrinkFIFO(i.serial.input.fifoPath), i.reserveFiles()); err != nil {
 		return err
 	}
@@ -206,6 +210,7 @@ func (i *instance) startWatching(ctx context.Context, config vmm.Config) error {
 }
 
 func (i *instance) prepareAdoption(ctx context.Context, config vmm.Config, discarded <-chan struct{}) error {
+	i.onBriefStop = config.OnBriefStop
 	if err := cmp.Or(i.loadMachine(ctx, config.Spec), i.inspectVersion(ctx)); err != nil {
 		return err
 	}
@@ -301,6 +306,9 @@ func (i *instance) continueGuest(ctx context.Context) error {
 			return err
 		}
 		err := i.qmp.execute(ctx, "cont", nil, nil)
+		if err == nil {
+			i.reportTimedStop()
+		}
 		if !isRefusal(err) || hasLeftMigration {
 			return err
 		}
@@ -318,7 +326,7 @@ func (i *instance) continueGuest(ctx context.Context) error {
 // started while paused and the agent refused.
 func (i *instance) restartDisks(ctx context.Context) error {
 	if !i.hasKeptDisks {
-		if err := i.qmp.execute(ctx, "stop", nil, nil); err != nil {
+		if err := i.stopTimed(ctx); err != nil {
 			return err
 		}
 		if err := i.continueGuest(ctx); err != nil {

@@ -68,6 +68,7 @@ func (m *monitor) Adopt(ctx context.Context, config vmm.Config) (vmm.Instance, e
 		return nil, err
 	}
 	discarded := discardStream(stream)
+	reconnectFlash(config)
 	guest, err := connectInstance(ctx, config.Directory)
 	if err == nil {
 		if err = guest.prepareAdoption(ctx, config, discarded); err == nil {

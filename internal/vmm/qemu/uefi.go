@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/vmm"
+	"drainless/internal/vmm/process"
 )
 
 // The defaults of Config, from Debian's package ovmf.
@@ -37,6 +38,16 @@ func buildUEFIArguments(flash *vmm.Flash) []string {
 			escapeOptionValue(flash.SocketPath), flashReconnectSeconds)
 	}
 	return []string{"-drive", fmt.Sprintf(fileFormat, firmwareDescriptor, "on"), "-drive", variablesDrive}
+}
+
+// reconnectFlash ends the sleep of up to 16 s between QEMU's attempts to reach an absent agent. The VM and its monitor are frozen meanwhile.
+func reconnectFlash(config vmm.Config) {
+	if config.Flash == nil {
+		return
+	}
+	if pid, _, err := findGuestMemory(config.Directory); err == nil {
+		process.InterruptSleeps(pid)
+	}
 }
 
 func getVariablesPath(config vmm.Config) string {

@@ -13,3 +13,4 @@
 **Cost.** A guest that booted under an earlier release, or last reset on such a host, depends on its agent until its next boot.
 
 **Tests.** `TestWokenGuestPowersOffWhileItsAgentIsDown`, on three versions. `TestGuestThatWasSuspendedCanPowerOff` hides the table from its guest.
+`TestWokenGuestOfAnEarlierReleasePowersOffWhileItsAgentIsDown` does too, and is expected to fail, as `woken-guest-of-earlier-release-halts`. A running guest does not read its ACPI tables again, and its write to no device leaves no trace.
