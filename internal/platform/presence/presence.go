@@ -75,9 +75,28 @@ func buildAnswerControl(queryControl []byte) []byte {
 }
 
 // Probe reports whether a process at address answers for the host within 1.5 s.
+// It queries each IP address of a DNS name, since a handoff connects to whichever one accepts.
 func Probe(ctx context.Context, address, hostName string) bool {
 	ctx, cancel := context.WithTimeout(ctx, queryCount*queryInterval)
 	defer cancel()
+	name, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return false
+	}
+	ipAddresses, _ := net.DefaultResolver.LookupHost(ctx, name) // Without an address, nothing answers.
+	results := make(chan bool, len(ipAddresses))
+	for _, ipAddress := range ipAddresses {
+		go func() { results <- probeIPAddress(ctx, net.JoinHostPort(ipAddress, port), hostName) }()
+	}
+	for range ipAddresses {
+		if <-results {
+			return true
+		}
+	}
+	return false
+}
+
+func probeIPAddress(ctx context.Context, address, hostName string) bool {
 	socket, err := (&net.Dialer{}).DialContext(ctx, "udp", address)
 	if err != nil {
 		return false

@@ -1,10 +1,12 @@
 package presence
 
 import (
+	"context"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/dns/dnsmessage"
 )
 
 func TestHostIsPresentWhileAnyOfItsProcessesAnswers(t *testing.T) {
@@ -31,4 +33,49 @@ func TestAnswerComesFromTheQueriedAddress(t *testing.T) {
 	_, port, err := net.SplitHostPort(socket.LocalAddr().String())
 	require.NoError(t, err)
 	require.True(t, Probe(t.Context(), net.JoinHostPort("127.0.0.2", port), "host-0"))
+}
+
+// serveDNS makes every name resolve to the IPv4 addresses until the test ends.
+func serveDNS(t *testing.T, addresses ...[4]byte) {
+	server, err := (&net.ListenConfig{}).ListenPacket(t.Context(), "udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	previous := net.DefaultResolver
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, "udp", server.LocalAddr().String())
+	}}
+	t.Cleanup(func() {
+		net.DefaultResolver = previous
+		require.NoError(t, server.Close())
+	})
+	go func() {
+		for datagram := make([]byte, maxDatagramBytes); ; {
+			var message dnsmessage.Message
+			length, source, err := server.ReadFrom(datagram)
+			if err != nil || message.Unpack(datagram[:length]) != nil {
+				return
+			}
+			message.Response, message.Authoritative = true, true
+			for _, address := range addresses {
+				if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
+					header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
+					message.Answers = append(message.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AResource{A: address}})
+				}
+			}
+			answer, _ := message.Pack()
+			_, _ = server.WriteTo(answer, source) // A missing answer fails the test.
+		}
+	}()
+}
+
+func TestEachAddressOfANameIsQueried(t *testing.T) {
+	serveDNS(t, [4]byte{127, 0, 0, 2}, [4]byte{127, 0, 0, 3})
+	for _, address := range []string{"127.0.0.2:0", "127.0.0.3:0"} {
+		socket, err := Listen(t.Context(), address)
+		require.NoError(t, err)
+		go AnswerQueries(socket, "host-0")
+		_, port, err := net.SplitHostPort(socket.LocalAddr().String())
+		require.NoError(t, err)
+		require.True(t, Probe(t.Context(), net.JoinHostPort("machine.test.", port), "host-0"), address)
+		require.NoError(t, socket.Close())
+	}
 }
