@@ -44,7 +44,7 @@ func (c *Core) GetClusterStatus() *apiv1.ClusterStatus {
 		OpenMigrationCount: uint32(c.attempts.CountOpen()),
 	}
 	c.Features.DescribeStatus(result)
-	for _, known := range c.Controllers.List() {
+	for _, known := range c.Controllers.ListCurrent() {
 		result.Controllers = append(result.Controllers, &apiv1.ControllerStatus{Name: known.Name, Address: known.Address})
 	}
 	return result

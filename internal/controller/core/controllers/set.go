@@ -116,9 +116,17 @@ func (s *Set) SetHealth(name string, isHealthy bool) {
 // IsHealthy returns the last value of SetHealth.
 func (s *Set) IsHealthy(name string) bool { return s.healthy[name] }
 
-// AreAllHealthy reports whether every known controller is healthy.
+// ListCurrent is List without the controllers that a restore has left out of the embedded etcd.
+func (s *Set) ListCurrent() []*Controller {
+	members := s.config.EtcdMembers
+	return slices.DeleteFunc(s.List(), func(known *Controller) bool {
+		return known.IsRestored && len(members) > 0 && !slices.Contains(members, known.Name)
+	})
+}
+
+// AreAllHealthy reports whether every controller of ListCurrent is healthy.
 func (s *Set) AreAllHealthy() bool {
-	return !slices.ContainsFunc(s.ListNames(), func(name string) bool { return !s.healthy[name] })
+	return !slices.ContainsFunc(s.ListCurrent(), func(known *Controller) bool { return !s.healthy[known.Name] })
 }
 
 // SetEtcdMembers records the voters of the embedded etcd, which a joining controller changes.

@@ -94,6 +94,24 @@ func TestRestoreRetiresAControllerOfAnExternalEtcdUntilItLinks(t *testing.T) {
 	require.True(t, hasController(c))
 }
 
+func TestStatusOmitsAControllerThatARestoreHasRemoved(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 0, 0)
+	for _, name := range []string{"a", "b", "c"} {
+		c.Term.Core.Controllers.Register(name, name+":1", &nodepb.Origin{MachineId: name})
+	}
+	c.Sleep(time.Second)
+	c.RestoreEtcd(c.TakeMarkedBackup())
+	listNames := func() (names []string) {
+		for _, controller := range c.Term.Core.GetClusterStatus().Controllers {
+			names = append(names, controller.Name)
+		}
+		return names
+	}
+	require.Equal(t, []string{"a", "b", "c"}, listNames(), "an external etcd does not say which controllers remain")
+	c.Term.Core.Controllers.SetEtcdMembers([]string{"a", "b"})
+	require.Equal(t, []string{"a", "b"}, listNames())
+}
+
 func TestFirstLeaderAfterARestoreOfAnExternalEtcdCanBeIsolated(t *testing.T) {
 	c := coretest.NewCluster(t, 1, 0, 0)
 	for _, name := range []string{"a", "b"} {
