@@ -107,7 +107,7 @@ A confirmation starts a new generation, whose records may lack any later write. 
 | That the disk was deleted | If a quorum of a segment says so, shows that in `disk list`, refuses to use or recover it, and leaves it out of removals and maintenance. Otherwise the disk stays usable, and the deleted replicas are rebuilt on other nodes. |
 | No quorum | Refuses an import, an export and an attachment. A start waits for a quorum of every segment, and `vm migrate` waits 30 s for one. `disk recover` uses every connected replica. So do a stop and a deletion, once each absent store node is dead, removed or confirmed down. |
 
-**`host confirm-down`** covers the recorded boot. The leader withdraws it if the host has a grant that the records lack, unless it was given in this term for the boot of that grant; the VM's reason then asks for another. If a refused process of that host runs guests, the command only admits it. A disconnected host is safe to reboot only if it was confirmed down in the current term.
+**`host confirm-down`** covers the recorded boot. The leader withdraws it if the host has a grant that the records lack, unless it was given in this term for the boot of that grant; the VM's reason then asks for another. If a refused process of that host runs guests, the command only admits it. If that process runs none, the store nodes and the launcher are still asked. A disconnected host is safe to reboot only if it was confirmed down in the current term.
 
 **Later recoveries.** Only its new members know of a `disk recover` that the records lack. The operator confirms that they are up. As a second guard, a start, migration, attachment, import, export or recovery waits until each member of the disk has reported the data directory that it had, and until all store nodes but one have reported. An absent member is not replaced automatically meanwhile. `store confirm-down`, `confirm-empty` or `abandon` ends the wait, as its message says.
 

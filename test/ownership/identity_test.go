@@ -114,6 +114,7 @@ func TestAgentIsRefusedWhileGuestsOfItsDeletedRuntimeDirectoryRun(t *testing.T) 
 	c.startNode("host-0")
 	c.waitForLog(host.LogPath, "its earlier boot still has guest process")
 	c.waitForState("db", stateUnreachable)
+	c.requireFailure("host confirm-down host-0", "host host-0 is not down")
 
 	require.NoError(t, guest.Kill())
 	c.waitForState("db", stateLost)

@@ -35,14 +35,19 @@ type hostProbe struct {
 
 // CheckHostSilence precedes ConfirmHostDown, and fails if the host certainly runs. A host that
 // reaches neither a controller nor a store node passes. The result has the HandoffAddress at which a frozen agent would listen, or none.
+// With a Refusal, the agent at that address may be the refused one, which says nothing about the recorded boot.
 func (c *Core) CheckHostSilence(request *apiv1.ConfirmHostDownRequest) (query Query[*apiv1.Host], err error) {
 	h, err := c.findHost(request.Name)
 	if err != nil {
 		return query, err
 	}
 	probe, result := &hostProbe{host: h, startTime: c.clock.Now()}, &apiv1.Host{}
-	// A store node cannot tell the recorded boot from a refused process with the host's certificate.
-	if !h.IsConnected() && c.requests.Get(request.RequestId) == nil && !c.Features.HasRefusedProcess(pki.Identity{Name: h.Name, Role: pki.RoleHost}) {
+	isRefused := c.Features.HasRefusedProcess(pki.Identity{Name: h.Name, Role: pki.RoleHost})
+	if isRefused {
+		result.Refusal = "a process with its certificate is refused"
+	}
+	// Neither a store node nor a launcher can tell the guests of the recorded boot from those of a refused process.
+	if !h.IsConnected() && c.requests.Get(request.RequestId) == nil && (!isRefused || !h.HasRefusedGuests()) {
 		probe.pendingStores, c.hostProbes = c.listStoresOfHost(h), append(c.hostProbes, probe)
 		result.HandoffAddress = h.HandoffAddress
 		c.advanceHostProbe(probe)

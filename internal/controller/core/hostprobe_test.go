@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
@@ -11,6 +12,7 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
 )
 
 // Restored records can lack the VMs of a host, and so the store nodes to which it writes.
@@ -34,5 +36,18 @@ func TestHostWithoutRecordedVMsIsNotConfirmedDownWhileItWrites(t *testing.T) {
 		}
 		receive(command)
 	}
-	coretest.RequireRefusal(c, (*core.Core).CheckHostSilence, &apiv1.ConfirmHostDownRequest{Name: "host-0"}, codes.FailedPrecondition, "store-1 has just had a request")
+	request := &apiv1.ConfirmHostDownRequest{Name: "host-0"}
+	coretest.RequireRefusal(c, (*core.Core).CheckHostSilence, request, codes.FailedPrecondition, "store-1 has just had a request")
+
+	// The requests can be those of a refused process only if it runs a VM.
+	refuseProcess := func(copies ...*nodepb.CopyReport) {
+		hello := &nodepb.HostHello{BootId: c.Hosts[0].GetBootID() + 1, HandoffAddress: "other:1", Origin: &nodepb.Origin{MachineId: "other"}, Copies: copies}
+		_, err := c.Term.Core.Machines.AdmitHost("host-0", hello)
+		require.Error(t, err)
+		c.Term.Core.Features.RecordRefusal(pki.Identity{Name: "host-0", Role: pki.RoleHost}, err.Error())
+	}
+	refuseProcess()
+	coretest.RequireRefusal(c, (*core.Core).CheckHostSilence, request, codes.FailedPrecondition, "store-1 has just had a request")
+	refuseProcess(&nodepb.CopyReport{VmId: 1, State: nodepb.CopyState_COPY_STATE_RUNNING})
+	require.Empty(t, coretest.MustCall(c, (*core.Core).CheckHostSilence, request).HandoffAddress)
 }

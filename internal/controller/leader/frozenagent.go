@@ -32,9 +32,13 @@ func (s *Service) checkHostAddress(ctx context.Context, hostName, address string
 	}
 	// An agent may have died during its handshake, and only then does its launcher answer.
 	if <-hasGuests || hasConnected && presence.Probe(ctx, address, hostName) {
-		return apicall.NewStateError("host %s is not down: its guests still run without their agent; start the agent, or power the host off first", hostName)
+		return newRunningGuestsError(hostName)
 	}
 	return ctx.Err()
+}
+
+func newRunningGuestsError(hostName string) error {
+	return apicall.NewStateError("host %s is not down: its guests still run without their agent; start the agent, or power the host off first", hostName)
 }
 
 // checkAgentUnreachable fails if the host's agent accepts a connection like one from another host.

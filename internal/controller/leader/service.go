@@ -14,6 +14,7 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/etcd"
+	"drainless/internal/platform/presence"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -152,8 +153,14 @@ func (s *Service) GetDrain(ctx context.Context, request *apiv1.GetDrainRequest) 
 
 func (s *Service) ConfirmHostDown(ctx context.Context, request *apiv1.ConfirmHostDownRequest) (*apiv1.Host, error) {
 	silent, err := serveQuery(ctx, s, request, callOptions{needsWarmup: true}, (*core.Core).CheckHostSilence)
-	if err == nil && silent.HandoffAddress != "" {
+	switch {
+	case err != nil || silent.HandoffAddress == "":
+	case silent.Refusal == "":
 		err = s.checkHostAddress(ctx, request.Name, silent.HandoffAddress)
+	case presence.Probe(ctx, silent.HandoffAddress, request.Name):
+		err = newRunningGuestsError(request.Name)
+	default:
+		err = ctx.Err()
 	}
 	if err != nil {
 		return nil, err

@@ -56,6 +56,9 @@ func (h *Host) Approve() {
 	h.publish()
 }
 
+// HasRefusedGuests reports whether the last process that AdmitHost has refused runs a VM.
+func (h *Host) HasRefusedGuests() bool { return h.hasRefusedGuests }
+
 // ConfirmDown is an operator's statement that the host is powered off. hasRefusedProcess
 // is set while another process with the host's certificate tries to connect.
 func (h *Host) ConfirmDown(hasRefusedProcess bool) error {
