@@ -21,6 +21,7 @@ import (
 	"drainless/internal/platform/telemetry"
 	"drainless/internal/platform/version"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/markfile"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/pool"
@@ -64,6 +65,8 @@ type agent struct {
 	session *controlSession
 	// releaseMark is never nil, and is replaced instead of modified.
 	releaseMark *nodepb.ReleaseMark
+	// durableMarks is nil without Config.StateDirectory.
+	durableMarks *markfile.File
 }
 
 // Run serves until ctx ends. The process must then exit, which leaves the
@@ -143,6 +146,9 @@ func (a *agent) adoptGuests(ctx context.Context) (err error) {
 	defer func() { time.AfterFunc(startupReservationTime, releaseProcessors) }()
 	if a.heartbeat, err = openHeartbeat(a.runtime.path); err != nil {
 		return err
+	}
+	if a.config.StateDirectory != "" {
+		a.durableMarks = markfile.Open(a.config.StateDirectory, a.logger) // The guests must not wait for this read.
 	}
 	if predecessor := a.config.predecessor; predecessor != nil {
 		if err := a.takeOver(ctx, predecessor); err != nil {

@@ -51,6 +51,7 @@ type Config struct {
 	AdvertiseAddress          string
 	ControllerAddresses       []string
 	RuntimeDirectory          string
+	StateDirectory            string
 	GuestBinary               string
 	HistoryDirectory          string
 	QEMU                      qemu.Config
@@ -74,6 +75,7 @@ func (c *Config) BindFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.AdvertiseAddress, "advertise", "", "address at which other hosts reach this one (default: --listen)")
 	flags.StringSliceVar(&c.ControllerAddresses, "controllers", []string{"127.0.0.1:7400"}, "controller addresses")
 	flags.StringVar(&c.RuntimeDirectory, "runtime-directory", "/run/drainless", "directory for VM records, on tmpfs")
+	flags.StringVar(&c.StateDirectory, "state-directory", "", "directory that keeps the host's reboot permit across reboots (default: systemd's $STATE_DIRECTORY)")
 	flags.StringVar(&c.GuestBinary, "guest-binary", "", "stand-in guest program (default: drainless-guest beside this executable)")
 	flags.StringVar(&c.HistoryDirectory, "history-directory", "", "directory in which stand-in guests record their requests (default: none)")
 	flags.StringVar(&c.QEMU.Binary, "qemu-binary", qemu.DefaultBinary, "QEMU program, as a path or a name in PATH")
@@ -129,6 +131,12 @@ func (c *Config) applyDefaults() error {
 			return fmt.Errorf("--vmm-path: %w", err)
 		}
 	}
+	if c.StateDirectory != "" {
+		if _, err := os.ReadDir(c.StateDirectory); err != nil {
+			return fmt.Errorf("--state-directory: %w", err)
+		}
+	}
+	c.StateDirectory = cmp.Or(c.StateDirectory, os.Getenv("STATE_DIRECTORY"))
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	if c.FailureDomain == "" {
 		c.FailureDomain = c.Credentials.Identity().Name

@@ -24,12 +24,20 @@ func (a *agent) loadReleaseMark() {
 		a.logger.Warn("cannot read the release mark", "error", err)
 		a.releaseMark.Reset()
 	}
+	if a.durableMarks != nil {
+		if mark := a.durableMarks.GetMarks().FindMark(a.config.Credentials.Identity().Name); mark.Sequence > a.releaseMark.Sequence {
+			a.releaseMark = mark.CopyForNextBoot()
+		}
+	}
 	a.libvirt.setMayReboot(a.releaseMark.MayReboot)
 }
 
 // setReleaseMark stores mark unless the host has a later one, and reports the result.
 // If the runtime directory is full, the mark is only in memory: the host must remain patchable.
 func (a *agent) setReleaseMark(mark *nodepb.ReleaseMark) {
+	if a.durableMarks != nil {
+		a.durableMarks.Put(mark)
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if mark.Sequence > a.releaseMark.Sequence {

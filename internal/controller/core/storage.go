@@ -47,6 +47,9 @@ func (c *Core) ConnectStore(name string, session Session, hello *nodepb.StoreHel
 	c.Machines.RecordProcessAge(pki.Identity{Role: pki.RoleStore, Name: name}, hello.ProcessAgeNs)
 	c.storage.ConnectStore(name, uint64(session), hello)
 	c.Snapshots.ConnectStore(name, uint64(session))
+	if s, _ := c.storage.GetStores().Get(name); s != nil && s.HasSession(uint64(session)) {
+		c.Machines.AddMarkKeeper(name, hello.ReleaseMarks, func(command *nodepb.StoreCommand) { storageEnvironment{c}.Send(uint64(session), command) })
+	}
 	if delete(c.probeSessions, name); hello.CanProbeHosts {
 		c.probeSessions[name] = session
 	}
@@ -66,6 +69,7 @@ func (c *Core) DisconnectStore(name string) {
 func (c *Core) HandleStoreHeartbeat(name string, heartbeat *nodepb.StoreHeartbeat) {
 	c.storage.HandleHeartbeat(name, heartbeat)
 	c.Snapshots.HandleHeartbeat(name, heartbeat)
+	c.Machines.ApplyKeptMarks(name, heartbeat.ReleaseMarks)
 	for _, contact := range heartbeat.HostContacts {
 		c.applyHostContact(name, contact)
 	}

@@ -20,6 +20,7 @@ import (
 const (
 	maxDescriptionBytes = 8 << 10
 	maxQEMUSupportBytes = 64 << 10
+	maxKeptMarkBytes    = 256 << 10
 	maxAddressBytes     = 300
 	maxHostEntryCount   = 1 << 16
 )
@@ -180,6 +181,8 @@ type storeMirror struct {
 	description *nodepb.StoreHello
 	helloTime   time.Time
 	segments    segmentReports
+	// releaseMarks are set by the leader, so they must not take from the size that the node's settings may have.
+	releaseMarks *nodepb.ReleaseMarks
 }
 
 func wrapStoreMessage(message *nodepb.StoreMessage) *relay.Envelope {
@@ -192,10 +195,16 @@ func (*storeMirror) classify(message *nodepb.StoreMessage) (isHello, isHeartbeat
 
 func (m *storeMirror) apply(message *nodepb.StoreMessage) (*relay.Envelope, error) {
 	reports := message.GetHeartbeat().GetSegments()
+	if marks := cmp.Or(message.GetHello().GetReleaseMarks(), message.GetHeartbeat().GetReleaseMarks()); marks != nil {
+		if size := proto.Size(marks); size > maxKeptMarkBytes {
+			return nil, status.Errorf(codes.InvalidArgument, "the node's release marks have %d bytes, expected at most %d", size, maxKeptMarkBytes)
+		}
+		m.releaseMarks = marks
+	}
 	if hello := message.GetHello(); hello != nil {
 		reports, hello.Segments, hello.SteadySegments = hello.Segments, nil, nil
 		m.description, m.helloTime = proto.CloneOf(hello), time.Now()
-		hello.Segments = reports
+		hello.Segments, m.description.ReleaseMarks = reports, nil
 		if hello.Position == nil {
 			return nil, status.Error(codes.InvalidArgument, "the Hello has no position")
 		}
@@ -222,6 +231,7 @@ func (m *storeMirror) buildHello() *relay.Envelope {
 	if hello.ProcessAgeNs > 0 {
 		hello.ProcessAgeNs += int64(time.Since(m.helloTime))
 	}
+	hello.ReleaseMarks = m.releaseMarks
 	m.segments.addToHello(hello)
 	return wrapStoreMessage(&nodepb.StoreMessage{Body: &nodepb.StoreMessage_Hello{Hello: hello}})
 }

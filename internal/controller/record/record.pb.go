@@ -42,8 +42,10 @@ type Leadership struct {
 	TakesPositionReports bool `protobuf:"varint,8,opt,name=takes_position_reports,json=takesPositionReports,proto3" json:"takes_position_reports,omitempty"`
 	// The leader reads StoreHello.steady_segments.
 	TakesSteadySegments bool `protobuf:"varint,9,opt,name=takes_steady_segments,json=takesSteadySegments,proto3" json:"takes_steady_segments,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The leader releases a write only once a majority of an external etcd knows that it is committed.
+	ConfirmsCommits bool `protobuf:"varint,10,opt,name=confirms_commits,json=confirmsCommits,proto3" json:"confirms_commits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Leadership) Reset() {
@@ -135,6 +137,13 @@ func (x *Leadership) GetTakesPositionReports() bool {
 func (x *Leadership) GetTakesSteadySegments() bool {
 	if x != nil {
 		return x.TakesSteadySegments
+	}
+	return false
+}
+
+func (x *Leadership) GetConfirmsCommits() bool {
+	if x != nil {
+		return x.ConfirmsCommits
 	}
 	return false
 }
@@ -660,10 +669,11 @@ type Controller struct {
 	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	// It has not linked to a leader since the records were restored, so the restore may have removed it.
 	IsRestored bool `protobuf:"varint,16,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
-	// As in Host.
-	LastAwaitedPermit uint64 `protobuf:"varint,100,opt,name=last_awaited_permit,json=lastAwaitedPermit,proto3" json:"last_awaited_permit,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// These two are as in Host.
+	LastAwaitedPermit   uint64 `protobuf:"varint,100,opt,name=last_awaited_permit,json=lastAwaitedPermit,proto3" json:"last_awaited_permit,omitempty"`
+	ReleaseMarkSequence uint64 `protobuf:"varint,101,opt,name=release_mark_sequence,json=releaseMarkSequence,proto3" json:"release_mark_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Controller) Reset() {
@@ -752,6 +762,13 @@ func (x *Controller) GetLastAwaitedPermit() uint64 {
 	return 0
 }
 
+func (x *Controller) GetReleaseMarkSequence() uint64 {
+	if x != nil {
+		return x.ReleaseMarkSequence
+	}
+	return 0
+}
+
 // Feature exists once the feature is enabled.
 type Feature struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -810,7 +827,7 @@ var File_internal_controller_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\n" +
-	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xd4\x02\n" +
+	"'internal/controller/record/record.proto\x12\x13drainless.record.v1\"\xff\x02\n" +
 	"\n" +
 	"Leadership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
@@ -822,7 +839,9 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"originHash\x126\n" +
 	"\alineage\x18\a \x01(\v2\x1c.drainless.record.v1.LineageR\alineage\x124\n" +
 	"\x16takes_position_reports\x18\b \x01(\bR\x14takesPositionReports\x122\n" +
-	"\x15takes_steady_segments\x18\t \x01(\bR\x13takesSteadySegments\"\xe0\x04\n" +
+	"\x15takes_steady_segments\x18\t \x01(\bR\x13takesSteadySegments\x12)\n" +
+	"\x10confirms_commits\x18\n" +
+	" \x01(\bR\x0fconfirmsCommits\"\xe0\x04\n" +
 	"\aLineage\x12\x1d\n" +
 	"\n" +
 	"records_id\x18\x01 \x01(\x06R\trecordsId\x12#\n" +
@@ -870,7 +889,7 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\fis_withdrawn\x18\x04 \x01(\bR\visWithdrawn\x12\x18\n" +
 	"\bis_of_vm\x18\x05 \x01(\bR\x06isOfVm\x12\x1f\n" +
 	"\vis_restored\x18\x06 \x01(\bR\n" +
-	"isRestored\"\x88\x02\n" +
+	"isRestored\"\xbc\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -883,7 +902,8 @@ const file_internal_controller_record_record_proto_rawDesc = "" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12\x1f\n" +
 	"\vis_restored\x18\x10 \x01(\bR\n" +
 	"isRestored\x12.\n" +
-	"\x13last_awaited_permit\x18d \x01(\x04R\x11lastAwaitedPermit\">\n" +
+	"\x13last_awaited_permit\x18d \x01(\x04R\x11lastAwaitedPermit\x122\n" +
+	"\x15release_mark_sequence\x18e \x01(\x04R\x13releaseMarkSequence\">\n" +
 	"\aFeature\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_restored\x18\x02 \x01(\bR\n" +

@@ -536,8 +536,9 @@ type Store struct {
 	IsConfirmedDown bool `protobuf:"varint,14,opt,name=is_confirmed_down,json=isConfirmedDown,proto3" json:"is_confirmed_down,omitempty"`
 	// From its last Hello.
 	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
-	// As in Host.
-	LastAwaitedPermit uint64 `protobuf:"varint,100,opt,name=last_awaited_permit,json=lastAwaitedPermit,proto3" json:"last_awaited_permit,omitempty"`
+	// These two are as in Host.
+	LastAwaitedPermit   uint64 `protobuf:"varint,100,opt,name=last_awaited_permit,json=lastAwaitedPermit,proto3" json:"last_awaited_permit,omitempty"`
+	ReleaseMarkSequence uint64 `protobuf:"varint,101,opt,name=release_mark_sequence,json=releaseMarkSequence,proto3" json:"release_mark_sequence,omitempty"`
 	// An operator has given up the data of these incarnations. Each is removed if it is admitted again.
 	AbandonedIncarnations []uint64 `protobuf:"fixed64,30,rep,packed,name=abandoned_incarnations,json=abandonedIncarnations,proto3" json:"abandoned_incarnations,omitempty"`
 	// What the leader has last observed, from which the next one starts.
@@ -693,6 +694,13 @@ func (x *Store) GetFeatures() []string {
 func (x *Store) GetLastAwaitedPermit() uint64 {
 	if x != nil {
 		return x.LastAwaitedPermit
+	}
+	return 0
+}
+
+func (x *Store) GetReleaseMarkSequence() uint64 {
+	if x != nil {
+		return x.ReleaseMarkSequence
 	}
 	return 0
 }
@@ -857,7 +865,7 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\x9d\b\n" +
+	"\x0ejoined_version\x18\x04 \x01(\rR\rjoinedVersion\"\xd1\b\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -878,7 +886,8 @@ const file_internal_controller_record_storage_proto_rawDesc = "" +
 	"\x06origin\x18\r \x01(\v2\x14.drainless.v1.OriginR\x06origin\x12*\n" +
 	"\x11is_confirmed_down\x18\x0e \x01(\bR\x0fisConfirmedDown\x12\x1a\n" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12.\n" +
-	"\x13last_awaited_permit\x18d \x01(\x04R\x11lastAwaitedPermit\x125\n" +
+	"\x13last_awaited_permit\x18d \x01(\x04R\x11lastAwaitedPermit\x122\n" +
+	"\x15release_mark_sequence\x18e \x01(\x04R\x13releaseMarkSequence\x125\n" +
 	"\x16abandoned_incarnations\x18\x1e \x03(\x06R\x15abandonedIncarnations\x12\x19\n" +
 	"\bwas_slow\x18< \x01(\bR\awasSlow\x12!\n" +
 	"\fwas_flapping\x18= \x01(\bR\vwasFlapping\x120\n" +

@@ -337,7 +337,7 @@ type HostHello struct {
 	Features []string `protobuf:"bytes,15,rep,name=features,proto3" json:"features,omitempty"`
 	// The time since its kernel started, or zero if the agent reports none.
 	UptimeNs int64 `protobuf:"varint,40,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
-	// Absent if the agent stores none. Empty until the first one of this boot.
+	// Absent if the agent stores none. Empty until the first one. That of an earlier boot lacks may_reboot.
 	ReleaseMark   *ReleaseMark   `protobuf:"bytes,60,opt,name=release_mark,json=releaseMark,proto3" json:"release_mark,omitempty"`
 	Libvirt       *LibvirtReport `protobuf:"bytes,150,opt,name=libvirt,proto3" json:"libvirt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -529,7 +529,7 @@ func (x *HostHello) GetLibvirt() *LibvirtReport {
 }
 
 // ReleaseMark says whether the host may reboot. The host keeps the one with the highest
-// sequence until its boot ends, so a restore of the controllers' records cannot remove it.
+// sequence, so a restore of the controllers' records cannot remove it.
 type ReleaseMark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -538,7 +538,9 @@ type ReleaseMark struct {
 	// The host must start no guest. A leader reports it safe only after it has echoed such a mark.
 	MayReboot bool `protobuf:"varint,5,opt,name=may_reboot,json=mayReboot,proto3" json:"may_reboot,omitempty"`
 	// The leader's encoding of the host's open permit, or empty. A host only stores it.
-	Permit        []byte `protobuf:"bytes,6,opt,name=permit,proto3" json:"permit,omitempty"`
+	Permit []byte `protobuf:"bytes,6,opt,name=permit,proto3" json:"permit,omitempty"`
+	// The host, or the store node or controller that stands for a machine without an agent.
+	Holder        string `protobuf:"bytes,7,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,58 @@ func (x *ReleaseMark) GetPermit() []byte {
 	return nil
 }
 
+func (x *ReleaseMark) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+// ReleaseMarks has at most one mark for each holder.
+type ReleaseMarks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Marks         []*ReleaseMark         `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseMarks) Reset() {
+	*x = ReleaseMarks{}
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseMarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseMarks) ProtoMessage() {}
+
+func (x *ReleaseMarks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseMarks.ProtoReflect.Descriptor instead.
+func (*ReleaseMarks) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReleaseMarks) GetMarks() []*ReleaseMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // BootCheck is what a host has found of an earlier boot on its machine.
 type BootCheck struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +667,7 @@ type BootCheck struct {
 
 func (x *BootCheck) Reset() {
 	*x = BootCheck{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +679,7 @@ func (x *BootCheck) String() string {
 func (*BootCheck) ProtoMessage() {}
 
 func (x *BootCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[3]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +692,7 @@ func (x *BootCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootCheck.ProtoReflect.Descriptor instead.
 func (*BootCheck) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{3}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BootCheck) GetBootId() uint64 {
@@ -665,7 +719,7 @@ type NetworkReport struct {
 
 func (x *NetworkReport) Reset() {
 	*x = NetworkReport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +731,7 @@ func (x *NetworkReport) String() string {
 func (*NetworkReport) ProtoMessage() {}
 
 func (x *NetworkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[4]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +744,7 @@ func (x *NetworkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkReport.ProtoReflect.Descriptor instead.
 func (*NetworkReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NetworkReport) GetStatuses() []*v1.NetworkStatus {
@@ -710,7 +764,7 @@ type NetworkPeers struct {
 
 func (x *NetworkPeers) Reset() {
 	*x = NetworkPeers{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +776,7 @@ func (x *NetworkPeers) String() string {
 func (*NetworkPeers) ProtoMessage() {}
 
 func (x *NetworkPeers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[5]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +789,7 @@ func (x *NetworkPeers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkPeers.ProtoReflect.Descriptor instead.
 func (*NetworkPeers) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NetworkPeers) GetPeers() []*NetworkPeer {
@@ -760,7 +814,7 @@ type NetworkPeer struct {
 
 func (x *NetworkPeer) Reset() {
 	*x = NetworkPeer{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +826,7 @@ func (x *NetworkPeer) String() string {
 func (*NetworkPeer) ProtoMessage() {}
 
 func (x *NetworkPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[6]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +839,7 @@ func (x *NetworkPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkPeer.ProtoReflect.Descriptor instead.
 func (*NetworkPeer) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NetworkPeer) GetNetwork() string {
@@ -831,7 +885,7 @@ type HostHeartbeat struct {
 
 func (x *HostHeartbeat) Reset() {
 	*x = HostHeartbeat{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +897,7 @@ func (x *HostHeartbeat) String() string {
 func (*HostHeartbeat) ProtoMessage() {}
 
 func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[7]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +910,7 @@ func (x *HostHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHeartbeat.ProtoReflect.Descriptor instead.
 func (*HostHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{8}
 }
 
 // CopyReport is everything that a host knows about one VM. It replaces the
@@ -929,7 +983,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +995,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[8]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1008,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopyReport) GetHasExitingVmm() bool {
@@ -1215,7 +1269,7 @@ type HostCommand struct {
 
 func (x *HostCommand) Reset() {
 	*x = HostCommand{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1281,7 @@ func (x *HostCommand) String() string {
 func (*HostCommand) ProtoMessage() {}
 
 func (x *HostCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[9]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1294,7 @@ func (x *HostCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCommand.ProtoReflect.Descriptor instead.
 func (*HostCommand) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostCommand) GetCommandId() uint64 {
@@ -1612,7 +1666,7 @@ type CutDisks struct {
 
 func (x *CutDisks) Reset() {
 	*x = CutDisks{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1678,7 @@ func (x *CutDisks) String() string {
 func (*CutDisks) ProtoMessage() {}
 
 func (x *CutDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[10]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1691,7 @@ func (x *CutDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutDisks.ProtoReflect.Descriptor instead.
 func (*CutDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CutDisks) GetVmId() uint64 {
@@ -1676,7 +1730,7 @@ type CheckHealth struct {
 
 func (x *CheckHealth) Reset() {
 	*x = CheckHealth{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1742,7 @@ func (x *CheckHealth) String() string {
 func (*CheckHealth) ProtoMessage() {}
 
 func (x *CheckHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[11]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1755,7 @@ func (x *CheckHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHealth.ProtoReflect.Descriptor instead.
 func (*CheckHealth) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckHealth) GetSpecs() []*v1.VmSpec {
@@ -1737,7 +1791,7 @@ type CheckBoot struct {
 
 func (x *CheckBoot) Reset() {
 	*x = CheckBoot{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1803,7 @@ func (x *CheckBoot) String() string {
 func (*CheckBoot) ProtoMessage() {}
 
 func (x *CheckBoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[12]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1816,7 @@ func (x *CheckBoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckBoot.ProtoReflect.Descriptor instead.
 func (*CheckBoot) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckBoot) GetBootId() uint64 {
@@ -1802,7 +1856,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1868,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[13]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1881,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assignment) GetSpec() *v1.VmSpec {
@@ -1902,7 +1956,7 @@ type VmSettings struct {
 
 func (x *VmSettings) Reset() {
 	*x = VmSettings{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1968,7 @@ func (x *VmSettings) String() string {
 func (*VmSettings) ProtoMessage() {}
 
 func (x *VmSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[14]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1981,7 @@ func (x *VmSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VmSettings.ProtoReflect.Descriptor instead.
 func (*VmSettings) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VmSettings) GetPool() string {
@@ -1983,7 +2037,7 @@ type SaveVmSettings struct {
 
 func (x *SaveVmSettings) Reset() {
 	*x = SaveVmSettings{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2049,7 @@ func (x *SaveVmSettings) String() string {
 func (*SaveVmSettings) ProtoMessage() {}
 
 func (x *SaveVmSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[15]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2062,7 @@ func (x *SaveVmSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveVmSettings.ProtoReflect.Descriptor instead.
 func (*SaveVmSettings) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SaveVmSettings) GetVmId() uint64 {
@@ -2044,7 +2098,7 @@ type DiskAssignment struct {
 
 func (x *DiskAssignment) Reset() {
 	*x = DiskAssignment{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2110,7 @@ func (x *DiskAssignment) String() string {
 func (*DiskAssignment) ProtoMessage() {}
 
 func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[16]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2123,7 @@ func (x *DiskAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAssignment.ProtoReflect.Descriptor instead.
 func (*DiskAssignment) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiskAssignment) GetGrant() []byte {
@@ -2120,7 +2174,7 @@ type StartCopy struct {
 
 func (x *StartCopy) Reset() {
 	*x = StartCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2186,7 @@ func (x *StartCopy) String() string {
 func (*StartCopy) ProtoMessage() {}
 
 func (x *StartCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[17]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2199,7 @@ func (x *StartCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCopy.ProtoReflect.Descriptor instead.
 func (*StartCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartCopy) GetAssignment() *Assignment {
@@ -2175,7 +2229,7 @@ type EndedGrants struct {
 
 func (x *EndedGrants) Reset() {
 	*x = EndedGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2241,7 @@ func (x *EndedGrants) String() string {
 func (*EndedGrants) ProtoMessage() {}
 
 func (x *EndedGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[18]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2254,7 @@ func (x *EndedGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedGrants.ProtoReflect.Descriptor instead.
 func (*EndedGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndedGrants) GetHost() string {
@@ -2240,7 +2294,7 @@ type StopCopy struct {
 
 func (x *StopCopy) Reset() {
 	*x = StopCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2306,7 @@ func (x *StopCopy) String() string {
 func (*StopCopy) ProtoMessage() {}
 
 func (x *StopCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[19]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2319,7 @@ func (x *StopCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopCopy.ProtoReflect.Descriptor instead.
 func (*StopCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StopCopy) GetVmId() uint64 {
@@ -2311,7 +2365,7 @@ type RevokeGrants struct {
 
 func (x *RevokeGrants) Reset() {
 	*x = RevokeGrants{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2377,7 @@ func (x *RevokeGrants) String() string {
 func (*RevokeGrants) ProtoMessage() {}
 
 func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[20]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2390,7 @@ func (x *RevokeGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeGrants.ProtoReflect.Descriptor instead.
 func (*RevokeGrants) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeGrants) GetVmId() uint64 {
@@ -2375,7 +2429,7 @@ type StartAttempt struct {
 
 func (x *StartAttempt) Reset() {
 	*x = StartAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2441,7 @@ func (x *StartAttempt) String() string {
 func (*StartAttempt) ProtoMessage() {}
 
 func (x *StartAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[21]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2454,7 @@ func (x *StartAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartAttempt.ProtoReflect.Descriptor instead.
 func (*StartAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StartAttempt) GetAssignment() *Assignment {
@@ -2442,7 +2496,7 @@ type CancelAttempt struct {
 
 func (x *CancelAttempt) Reset() {
 	*x = CancelAttempt{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2508,7 @@ func (x *CancelAttempt) String() string {
 func (*CancelAttempt) ProtoMessage() {}
 
 func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[22]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2521,7 @@ func (x *CancelAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelAttempt.ProtoReflect.Descriptor instead.
 func (*CancelAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CancelAttempt) GetVmId() uint64 {
@@ -2498,7 +2552,7 @@ type ReleaseBarrier struct {
 
 func (x *ReleaseBarrier) Reset() {
 	*x = ReleaseBarrier{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2564,7 @@ func (x *ReleaseBarrier) String() string {
 func (*ReleaseBarrier) ProtoMessage() {}
 
 func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[23]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2577,7 @@ func (x *ReleaseBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseBarrier.ProtoReflect.Descriptor instead.
 func (*ReleaseBarrier) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{23}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReleaseBarrier) GetAttemptIds() []uint64 {
@@ -2557,7 +2611,7 @@ type AcknowledgeResult struct {
 
 func (x *AcknowledgeResult) Reset() {
 	*x = AcknowledgeResult{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2623,7 @@ func (x *AcknowledgeResult) String() string {
 func (*AcknowledgeResult) ProtoMessage() {}
 
 func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[24]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2636,7 @@ func (x *AcknowledgeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResult.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResult) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{24}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AcknowledgeResult) GetVmId() uint64 {
@@ -2611,7 +2665,7 @@ type UpdateSegments struct {
 
 func (x *UpdateSegments) Reset() {
 	*x = UpdateSegments{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2677,7 @@ func (x *UpdateSegments) String() string {
 func (*UpdateSegments) ProtoMessage() {}
 
 func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[25]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2690,7 @@ func (x *UpdateSegments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSegments.ProtoReflect.Descriptor instead.
 func (*UpdateSegments) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{25}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UpdateSegments) GetVmId() uint64 {
@@ -2674,7 +2728,7 @@ type ControlCopy struct {
 
 func (x *ControlCopy) Reset() {
 	*x = ControlCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2740,7 @@ func (x *ControlCopy) String() string {
 func (*ControlCopy) ProtoMessage() {}
 
 func (x *ControlCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[26]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2753,7 @@ func (x *ControlCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCopy.ProtoReflect.Descriptor instead.
 func (*ControlCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{26}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControlCopy) GetVmId() uint64 {
@@ -2748,7 +2802,7 @@ type DescribeCopy struct {
 
 func (x *DescribeCopy) Reset() {
 	*x = DescribeCopy{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2814,7 @@ func (x *DescribeCopy) String() string {
 func (*DescribeCopy) ProtoMessage() {}
 
 func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[27]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2827,7 @@ func (x *DescribeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCopy.ProtoReflect.Descriptor instead.
 func (*DescribeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{27}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DescribeCopy) GetVmId() uint64 {
@@ -2808,7 +2862,7 @@ type CommandReply struct {
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2874,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[28]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2887,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{28}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommandReply) GetStoreState() []byte {
@@ -2909,7 +2963,7 @@ type WatchQemuSupport struct {
 
 func (x *WatchQemuSupport) Reset() {
 	*x = WatchQemuSupport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +2975,7 @@ func (x *WatchQemuSupport) String() string {
 func (*WatchQemuSupport) ProtoMessage() {}
 
 func (x *WatchQemuSupport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[29]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +2988,7 @@ func (x *WatchQemuSupport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchQemuSupport.ProtoReflect.Descriptor instead.
 func (*WatchQemuSupport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{29}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{30}
 }
 
 // LibvirtReport is what a host knows of its libvirt. It is empty without one.
@@ -2953,7 +3007,7 @@ type LibvirtReport struct {
 
 func (x *LibvirtReport) Reset() {
 	*x = LibvirtReport{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3019,7 @@ func (x *LibvirtReport) String() string {
 func (*LibvirtReport) ProtoMessage() {}
 
 func (x *LibvirtReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[30]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3032,7 @@ func (x *LibvirtReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LibvirtReport.ProtoReflect.Descriptor instead.
 func (*LibvirtReport) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{30}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LibvirtReport) GetIsEnabled() bool {
@@ -3028,7 +3082,7 @@ type DomainRequest struct {
 
 func (x *DomainRequest) Reset() {
 	*x = DomainRequest{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3094,7 @@ func (x *DomainRequest) String() string {
 func (*DomainRequest) ProtoMessage() {}
 
 func (x *DomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[31]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3107,7 @@ func (x *DomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainRequest.ProtoReflect.Descriptor instead.
 func (*DomainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{31}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DomainRequest) GetRequestId() uint64 {
@@ -3107,7 +3161,7 @@ type SavedImage struct {
 
 func (x *SavedImage) Reset() {
 	*x = SavedImage{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3173,7 @@ func (x *SavedImage) String() string {
 func (*SavedImage) ProtoMessage() {}
 
 func (x *SavedImage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[32]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3186,7 @@ func (x *SavedImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedImage.ProtoReflect.Descriptor instead.
 func (*SavedImage) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{32}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SavedImage) GetId() uint64 {
@@ -3177,7 +3231,7 @@ type DomainAnswer struct {
 
 func (x *DomainAnswer) Reset() {
 	*x = DomainAnswer{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3243,7 @@ func (x *DomainAnswer) String() string {
 func (*DomainAnswer) ProtoMessage() {}
 
 func (x *DomainAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[33]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3256,7 @@ func (x *DomainAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainAnswer.ProtoReflect.Descriptor instead.
 func (*DomainAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{33}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DomainAnswer) GetRequestId() uint64 {
@@ -3265,7 +3319,7 @@ type ConfigureDisks struct {
 
 func (x *ConfigureDisks) Reset() {
 	*x = ConfigureDisks{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3331,7 @@ func (x *ConfigureDisks) String() string {
 func (*ConfigureDisks) ProtoMessage() {}
 
 func (x *ConfigureDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[34]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3344,7 @@ func (x *ConfigureDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureDisks.ProtoReflect.Descriptor instead.
 func (*ConfigureDisks) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{34}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ConfigureDisks) GetVmId() uint64 {
@@ -3318,7 +3372,7 @@ type DiskSettings struct {
 
 func (x *DiskSettings) Reset() {
 	*x = DiskSettings{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3384,7 @@ func (x *DiskSettings) String() string {
 func (*DiskSettings) ProtoMessage() {}
 
 func (x *DiskSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[35]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3397,7 @@ func (x *DiskSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSettings.ProtoReflect.Descriptor instead.
 func (*DiskSettings) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{35}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DiskSettings) GetSpec() *v1.DiskSpec {
@@ -3374,7 +3428,7 @@ type AddDisk struct {
 
 func (x *AddDisk) Reset() {
 	*x = AddDisk{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3440,7 @@ func (x *AddDisk) String() string {
 func (*AddDisk) ProtoMessage() {}
 
 func (x *AddDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[36]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3453,7 @@ func (x *AddDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDisk.ProtoReflect.Descriptor instead.
 func (*AddDisk) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{36}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AddDisk) GetVmId() uint64 {
@@ -3442,7 +3496,7 @@ type RemoveDisk struct {
 
 func (x *RemoveDisk) Reset() {
 	*x = RemoveDisk{}
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[37]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3508,7 @@ func (x *RemoveDisk) String() string {
 func (*RemoveDisk) ProtoMessage() {}
 
 func (x *RemoveDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[37]
+	mi := &file_internal_rpc_nodepb_host_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3521,7 @@ func (x *RemoveDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDisk.ProtoReflect.Descriptor instead.
 func (*RemoveDisk) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{37}
+	return file_internal_rpc_nodepb_host_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveDisk) GetVmId() uint64 {
@@ -3535,13 +3589,16 @@ const file_internal_rpc_nodepb_host_proto_rawDesc = "" +
 	"\alibvirt\x18\x96\x01 \x01(\v2\x1b.drainless.v1.LibvirtReportR\alibvirt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x01\n" +
 	"\vReleaseMark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\awave_id\x18\x02 \x01(\x06R\x06waveId\x12\x1d\n" +
 	"\n" +
 	"may_reboot\x18\x05 \x01(\bR\tmayReboot\x12\x16\n" +
-	"\x06permit\x18\x06 \x01(\fR\x06permitJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"Q\n" +
+	"\x06permit\x18\x06 \x01(\fR\x06permit\x12\x16\n" +
+	"\x06holder\x18\a \x01(\tR\x06holderJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"?\n" +
+	"\fReleaseMarks\x12/\n" +
+	"\x05marks\x18\x01 \x03(\v2\x19.drainless.v1.ReleaseMarkR\x05marks\"Q\n" +
 	"\tBootCheck\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11remaining_process\x18\x02 \x01(\tR\x10remainingProcess\"H\n" +
@@ -3813,140 +3870,142 @@ func file_internal_rpc_nodepb_host_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_nodepb_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_rpc_nodepb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_rpc_nodepb_host_proto_goTypes = []any{
 	(CopyState)(0),             // 0: drainless.v1.CopyState
 	(*HostMessage)(nil),        // 1: drainless.v1.HostMessage
 	(*HostHello)(nil),          // 2: drainless.v1.HostHello
 	(*ReleaseMark)(nil),        // 3: drainless.v1.ReleaseMark
-	(*BootCheck)(nil),          // 4: drainless.v1.BootCheck
-	(*NetworkReport)(nil),      // 5: drainless.v1.NetworkReport
-	(*NetworkPeers)(nil),       // 6: drainless.v1.NetworkPeers
-	(*NetworkPeer)(nil),        // 7: drainless.v1.NetworkPeer
-	(*HostHeartbeat)(nil),      // 8: drainless.v1.HostHeartbeat
-	(*CopyReport)(nil),         // 9: drainless.v1.CopyReport
-	(*HostCommand)(nil),        // 10: drainless.v1.HostCommand
-	(*CutDisks)(nil),           // 11: drainless.v1.CutDisks
-	(*CheckHealth)(nil),        // 12: drainless.v1.CheckHealth
-	(*CheckBoot)(nil),          // 13: drainless.v1.CheckBoot
-	(*Assignment)(nil),         // 14: drainless.v1.Assignment
-	(*VmSettings)(nil),         // 15: drainless.v1.VmSettings
-	(*SaveVmSettings)(nil),     // 16: drainless.v1.SaveVmSettings
-	(*DiskAssignment)(nil),     // 17: drainless.v1.DiskAssignment
-	(*StartCopy)(nil),          // 18: drainless.v1.StartCopy
-	(*EndedGrants)(nil),        // 19: drainless.v1.EndedGrants
-	(*StopCopy)(nil),           // 20: drainless.v1.StopCopy
-	(*RevokeGrants)(nil),       // 21: drainless.v1.RevokeGrants
-	(*StartAttempt)(nil),       // 22: drainless.v1.StartAttempt
-	(*CancelAttempt)(nil),      // 23: drainless.v1.CancelAttempt
-	(*ReleaseBarrier)(nil),     // 24: drainless.v1.ReleaseBarrier
-	(*AcknowledgeResult)(nil),  // 25: drainless.v1.AcknowledgeResult
-	(*UpdateSegments)(nil),     // 26: drainless.v1.UpdateSegments
-	(*ControlCopy)(nil),        // 27: drainless.v1.ControlCopy
-	(*DescribeCopy)(nil),       // 28: drainless.v1.DescribeCopy
-	(*CommandReply)(nil),       // 29: drainless.v1.CommandReply
-	(*WatchQemuSupport)(nil),   // 30: drainless.v1.WatchQemuSupport
-	(*LibvirtReport)(nil),      // 31: drainless.v1.LibvirtReport
-	(*DomainRequest)(nil),      // 32: drainless.v1.DomainRequest
-	(*SavedImage)(nil),         // 33: drainless.v1.SavedImage
-	(*DomainAnswer)(nil),       // 34: drainless.v1.DomainAnswer
-	(*ConfigureDisks)(nil),     // 35: drainless.v1.ConfigureDisks
-	(*DiskSettings)(nil),       // 36: drainless.v1.DiskSettings
-	(*AddDisk)(nil),            // 37: drainless.v1.AddDisk
-	(*RemoveDisk)(nil),         // 38: drainless.v1.RemoveDisk
-	nil,                        // 39: drainless.v1.HostHello.LabelsEntry
-	nil,                        // 40: drainless.v1.VmSettings.LabelsEntry
-	(*v1.AttemptResult)(nil),   // 41: drainless.v1.AttemptResult
-	(*v1.QemuSupport)(nil),     // 42: drainless.v1.QemuSupport
-	(*v1.NetworkStatus)(nil),   // 43: drainless.v1.NetworkStatus
-	(*Origin)(nil),             // 44: drainless.v1.Origin
-	(v1.HandoffPhase)(0),       // 45: drainless.v1.HandoffPhase
-	(*v1.PrecopyProgress)(nil), // 46: drainless.v1.PrecopyProgress
-	(v1.GuestState)(0),         // 47: drainless.v1.GuestState
-	(*v1.DiskImpact)(nil),      // 48: drainless.v1.DiskImpact
-	(*LogPosition)(nil),        // 49: drainless.v1.LogPosition
-	(*v1.VmSpec)(nil),          // 50: drainless.v1.VmSpec
-	(*v1.HandoffOptions)(nil),  // 51: drainless.v1.HandoffOptions
-	(v1.GuestAction)(0),        // 52: drainless.v1.GuestAction
-	(*v1.GuestStatus)(nil),     // 53: drainless.v1.GuestStatus
-	(*v1.DiskSpec)(nil),        // 54: drainless.v1.DiskSpec
+	(*ReleaseMarks)(nil),       // 4: drainless.v1.ReleaseMarks
+	(*BootCheck)(nil),          // 5: drainless.v1.BootCheck
+	(*NetworkReport)(nil),      // 6: drainless.v1.NetworkReport
+	(*NetworkPeers)(nil),       // 7: drainless.v1.NetworkPeers
+	(*NetworkPeer)(nil),        // 8: drainless.v1.NetworkPeer
+	(*HostHeartbeat)(nil),      // 9: drainless.v1.HostHeartbeat
+	(*CopyReport)(nil),         // 10: drainless.v1.CopyReport
+	(*HostCommand)(nil),        // 11: drainless.v1.HostCommand
+	(*CutDisks)(nil),           // 12: drainless.v1.CutDisks
+	(*CheckHealth)(nil),        // 13: drainless.v1.CheckHealth
+	(*CheckBoot)(nil),          // 14: drainless.v1.CheckBoot
+	(*Assignment)(nil),         // 15: drainless.v1.Assignment
+	(*VmSettings)(nil),         // 16: drainless.v1.VmSettings
+	(*SaveVmSettings)(nil),     // 17: drainless.v1.SaveVmSettings
+	(*DiskAssignment)(nil),     // 18: drainless.v1.DiskAssignment
+	(*StartCopy)(nil),          // 19: drainless.v1.StartCopy
+	(*EndedGrants)(nil),        // 20: drainless.v1.EndedGrants
+	(*StopCopy)(nil),           // 21: drainless.v1.StopCopy
+	(*RevokeGrants)(nil),       // 22: drainless.v1.RevokeGrants
+	(*StartAttempt)(nil),       // 23: drainless.v1.StartAttempt
+	(*CancelAttempt)(nil),      // 24: drainless.v1.CancelAttempt
+	(*ReleaseBarrier)(nil),     // 25: drainless.v1.ReleaseBarrier
+	(*AcknowledgeResult)(nil),  // 26: drainless.v1.AcknowledgeResult
+	(*UpdateSegments)(nil),     // 27: drainless.v1.UpdateSegments
+	(*ControlCopy)(nil),        // 28: drainless.v1.ControlCopy
+	(*DescribeCopy)(nil),       // 29: drainless.v1.DescribeCopy
+	(*CommandReply)(nil),       // 30: drainless.v1.CommandReply
+	(*WatchQemuSupport)(nil),   // 31: drainless.v1.WatchQemuSupport
+	(*LibvirtReport)(nil),      // 32: drainless.v1.LibvirtReport
+	(*DomainRequest)(nil),      // 33: drainless.v1.DomainRequest
+	(*SavedImage)(nil),         // 34: drainless.v1.SavedImage
+	(*DomainAnswer)(nil),       // 35: drainless.v1.DomainAnswer
+	(*ConfigureDisks)(nil),     // 36: drainless.v1.ConfigureDisks
+	(*DiskSettings)(nil),       // 37: drainless.v1.DiskSettings
+	(*AddDisk)(nil),            // 38: drainless.v1.AddDisk
+	(*RemoveDisk)(nil),         // 39: drainless.v1.RemoveDisk
+	nil,                        // 40: drainless.v1.HostHello.LabelsEntry
+	nil,                        // 41: drainless.v1.VmSettings.LabelsEntry
+	(*v1.AttemptResult)(nil),   // 42: drainless.v1.AttemptResult
+	(*v1.QemuSupport)(nil),     // 43: drainless.v1.QemuSupport
+	(*v1.NetworkStatus)(nil),   // 44: drainless.v1.NetworkStatus
+	(*Origin)(nil),             // 45: drainless.v1.Origin
+	(v1.HandoffPhase)(0),       // 46: drainless.v1.HandoffPhase
+	(*v1.PrecopyProgress)(nil), // 47: drainless.v1.PrecopyProgress
+	(v1.GuestState)(0),         // 48: drainless.v1.GuestState
+	(*v1.DiskImpact)(nil),      // 49: drainless.v1.DiskImpact
+	(*LogPosition)(nil),        // 50: drainless.v1.LogPosition
+	(*v1.VmSpec)(nil),          // 51: drainless.v1.VmSpec
+	(*v1.HandoffOptions)(nil),  // 52: drainless.v1.HandoffOptions
+	(v1.GuestAction)(0),        // 53: drainless.v1.GuestAction
+	(*v1.GuestStatus)(nil),     // 54: drainless.v1.GuestStatus
+	(*v1.DiskSpec)(nil),        // 55: drainless.v1.DiskSpec
 }
 var file_internal_rpc_nodepb_host_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.HostMessage.hello:type_name -> drainless.v1.HostHello
-	8,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
-	9,  // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
-	41, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
-	29, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
-	42, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
-	5,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
+	9,  // 1: drainless.v1.HostMessage.heartbeat:type_name -> drainless.v1.HostHeartbeat
+	10, // 2: drainless.v1.HostMessage.copy:type_name -> drainless.v1.CopyReport
+	42, // 3: drainless.v1.HostMessage.result:type_name -> drainless.v1.AttemptResult
+	30, // 4: drainless.v1.HostMessage.reply:type_name -> drainless.v1.CommandReply
+	43, // 5: drainless.v1.HostMessage.qemu_support:type_name -> drainless.v1.QemuSupport
+	6,  // 6: drainless.v1.HostMessage.networks:type_name -> drainless.v1.NetworkReport
 	3,  // 7: drainless.v1.HostMessage.release_mark:type_name -> drainless.v1.ReleaseMark
-	31, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
-	32, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
-	39, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
-	42, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
-	43, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
-	9,  // 13: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
-	41, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
-	44, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
-	4,  // 16: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
+	32, // 8: drainless.v1.HostMessage.libvirt:type_name -> drainless.v1.LibvirtReport
+	33, // 9: drainless.v1.HostMessage.domain_request:type_name -> drainless.v1.DomainRequest
+	40, // 10: drainless.v1.HostHello.labels:type_name -> drainless.v1.HostHello.LabelsEntry
+	43, // 11: drainless.v1.HostHello.qemu_support:type_name -> drainless.v1.QemuSupport
+	44, // 12: drainless.v1.HostHello.network_statuses:type_name -> drainless.v1.NetworkStatus
+	10, // 13: drainless.v1.HostHello.copies:type_name -> drainless.v1.CopyReport
+	42, // 14: drainless.v1.HostHello.results:type_name -> drainless.v1.AttemptResult
+	45, // 15: drainless.v1.HostHello.origin:type_name -> drainless.v1.Origin
+	5,  // 16: drainless.v1.HostHello.boot_check:type_name -> drainless.v1.BootCheck
 	3,  // 17: drainless.v1.HostHello.release_mark:type_name -> drainless.v1.ReleaseMark
-	31, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
-	43, // 19: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
-	7,  // 20: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
-	0,  // 21: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
-	45, // 22: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
-	46, // 23: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
-	33, // 24: drainless.v1.CopyReport.saved_image:type_name -> drainless.v1.SavedImage
-	47, // 25: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
-	48, // 26: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
-	18, // 27: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
-	20, // 28: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
-	21, // 29: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
-	22, // 30: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
-	23, // 31: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
-	24, // 32: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
-	25, // 33: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
-	26, // 34: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
-	27, // 35: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
-	28, // 36: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
-	12, // 37: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
-	13, // 38: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
-	35, // 39: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
-	37, // 40: drainless.v1.HostCommand.add_disk:type_name -> drainless.v1.AddDisk
-	38, // 41: drainless.v1.HostCommand.remove_disk:type_name -> drainless.v1.RemoveDisk
-	30, // 42: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
-	6,  // 43: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
-	3,  // 44: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
-	34, // 45: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
-	11, // 46: drainless.v1.HostCommand.cut_disks:type_name -> drainless.v1.CutDisks
-	16, // 47: drainless.v1.HostCommand.save_vm_settings:type_name -> drainless.v1.SaveVmSettings
-	49, // 48: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
-	50, // 49: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
-	43, // 50: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
-	50, // 51: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
-	17, // 52: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
-	15, // 53: drainless.v1.Assignment.settings:type_name -> drainless.v1.VmSettings
-	40, // 54: drainless.v1.VmSettings.labels:type_name -> drainless.v1.VmSettings.LabelsEntry
-	15, // 55: drainless.v1.SaveVmSettings.settings:type_name -> drainless.v1.VmSettings
-	19, // 56: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
-	14, // 57: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
-	14, // 58: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
-	51, // 59: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
-	52, // 60: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
-	53, // 61: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
-	14, // 62: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
-	33, // 63: drainless.v1.DomainRequest.stored_image:type_name -> drainless.v1.SavedImage
-	36, // 64: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
-	54, // 65: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
-	54, // 66: drainless.v1.AddDisk.spec:type_name -> drainless.v1.DiskSpec
-	17, // 67: drainless.v1.AddDisk.assignment:type_name -> drainless.v1.DiskAssignment
-	1,  // 68: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
-	10, // 69: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
-	69, // [69:70] is the sub-list for method output_type
-	68, // [68:69] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	32, // 18: drainless.v1.HostHello.libvirt:type_name -> drainless.v1.LibvirtReport
+	3,  // 19: drainless.v1.ReleaseMarks.marks:type_name -> drainless.v1.ReleaseMark
+	44, // 20: drainless.v1.NetworkReport.statuses:type_name -> drainless.v1.NetworkStatus
+	8,  // 21: drainless.v1.NetworkPeers.peers:type_name -> drainless.v1.NetworkPeer
+	0,  // 22: drainless.v1.CopyReport.state:type_name -> drainless.v1.CopyState
+	46, // 23: drainless.v1.CopyReport.outgoing_phase:type_name -> drainless.v1.HandoffPhase
+	47, // 24: drainless.v1.CopyReport.outgoing_progress:type_name -> drainless.v1.PrecopyProgress
+	34, // 25: drainless.v1.CopyReport.saved_image:type_name -> drainless.v1.SavedImage
+	48, // 26: drainless.v1.CopyReport.guest_state:type_name -> drainless.v1.GuestState
+	49, // 27: drainless.v1.CopyReport.disk_impact:type_name -> drainless.v1.DiskImpact
+	19, // 28: drainless.v1.HostCommand.start:type_name -> drainless.v1.StartCopy
+	21, // 29: drainless.v1.HostCommand.stop:type_name -> drainless.v1.StopCopy
+	22, // 30: drainless.v1.HostCommand.revoke:type_name -> drainless.v1.RevokeGrants
+	23, // 31: drainless.v1.HostCommand.migrate:type_name -> drainless.v1.StartAttempt
+	24, // 32: drainless.v1.HostCommand.cancel:type_name -> drainless.v1.CancelAttempt
+	25, // 33: drainless.v1.HostCommand.release_barrier:type_name -> drainless.v1.ReleaseBarrier
+	26, // 34: drainless.v1.HostCommand.acknowledge:type_name -> drainless.v1.AcknowledgeResult
+	27, // 35: drainless.v1.HostCommand.update_segments:type_name -> drainless.v1.UpdateSegments
+	28, // 36: drainless.v1.HostCommand.control_guest:type_name -> drainless.v1.ControlCopy
+	29, // 37: drainless.v1.HostCommand.describe:type_name -> drainless.v1.DescribeCopy
+	13, // 38: drainless.v1.HostCommand.check_health:type_name -> drainless.v1.CheckHealth
+	14, // 39: drainless.v1.HostCommand.check_boot:type_name -> drainless.v1.CheckBoot
+	36, // 40: drainless.v1.HostCommand.configure_disks:type_name -> drainless.v1.ConfigureDisks
+	38, // 41: drainless.v1.HostCommand.add_disk:type_name -> drainless.v1.AddDisk
+	39, // 42: drainless.v1.HostCommand.remove_disk:type_name -> drainless.v1.RemoveDisk
+	31, // 43: drainless.v1.HostCommand.watch_qemu_support:type_name -> drainless.v1.WatchQemuSupport
+	7,  // 44: drainless.v1.HostCommand.set_network_peers:type_name -> drainless.v1.NetworkPeers
+	3,  // 45: drainless.v1.HostCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	35, // 46: drainless.v1.HostCommand.domain_answer:type_name -> drainless.v1.DomainAnswer
+	12, // 47: drainless.v1.HostCommand.cut_disks:type_name -> drainless.v1.CutDisks
+	17, // 48: drainless.v1.HostCommand.save_vm_settings:type_name -> drainless.v1.SaveVmSettings
+	50, // 49: drainless.v1.HostCommand.committed_position:type_name -> drainless.v1.LogPosition
+	51, // 50: drainless.v1.CheckHealth.specs:type_name -> drainless.v1.VmSpec
+	44, // 51: drainless.v1.CheckHealth.previous_networks:type_name -> drainless.v1.NetworkStatus
+	51, // 52: drainless.v1.Assignment.spec:type_name -> drainless.v1.VmSpec
+	18, // 53: drainless.v1.Assignment.disks:type_name -> drainless.v1.DiskAssignment
+	16, // 54: drainless.v1.Assignment.settings:type_name -> drainless.v1.VmSettings
+	41, // 55: drainless.v1.VmSettings.labels:type_name -> drainless.v1.VmSettings.LabelsEntry
+	16, // 56: drainless.v1.SaveVmSettings.settings:type_name -> drainless.v1.VmSettings
+	20, // 57: drainless.v1.DiskAssignment.ended_grants:type_name -> drainless.v1.EndedGrants
+	15, // 58: drainless.v1.StartCopy.assignment:type_name -> drainless.v1.Assignment
+	15, // 59: drainless.v1.StartAttempt.assignment:type_name -> drainless.v1.Assignment
+	52, // 60: drainless.v1.StartAttempt.options:type_name -> drainless.v1.HandoffOptions
+	53, // 61: drainless.v1.ControlCopy.action:type_name -> drainless.v1.GuestAction
+	54, // 62: drainless.v1.CommandReply.guest_status:type_name -> drainless.v1.GuestStatus
+	15, // 63: drainless.v1.CommandReply.assignment:type_name -> drainless.v1.Assignment
+	34, // 64: drainless.v1.DomainRequest.stored_image:type_name -> drainless.v1.SavedImage
+	37, // 65: drainless.v1.ConfigureDisks.disks:type_name -> drainless.v1.DiskSettings
+	55, // 66: drainless.v1.DiskSettings.spec:type_name -> drainless.v1.DiskSpec
+	55, // 67: drainless.v1.AddDisk.spec:type_name -> drainless.v1.DiskSpec
+	18, // 68: drainless.v1.AddDisk.assignment:type_name -> drainless.v1.DiskAssignment
+	1,  // 69: drainless.v1.HostService.ConnectHost:input_type -> drainless.v1.HostMessage
+	11, // 70: drainless.v1.HostService.ConnectHost:output_type -> drainless.v1.HostCommand
+	70, // [70:71] is the sub-list for method output_type
+	69, // [69:70] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_host_proto_init() }
@@ -3967,7 +4026,7 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostMessage_Libvirt)(nil),
 		(*HostMessage_DomainRequest)(nil),
 	}
-	file_internal_rpc_nodepb_host_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_rpc_nodepb_host_proto_msgTypes[10].OneofWrappers = []any{
 		(*HostCommand_Start)(nil),
 		(*HostCommand_Stop)(nil),
 		(*HostCommand_Revoke)(nil),
@@ -3990,14 +4049,14 @@ func file_internal_rpc_nodepb_host_proto_init() {
 		(*HostCommand_CutDisks)(nil),
 		(*HostCommand_SaveVmSettings)(nil),
 	}
-	file_internal_rpc_nodepb_host_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_rpc_nodepb_host_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_host_proto_rawDesc), len(file_internal_rpc_nodepb_host_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -223,6 +223,8 @@ type StoreHello struct {
 	ProcessAgeNs int64 `protobuf:"varint,90,opt,name=process_age_ns,json=processAgeNs,proto3" json:"process_age_ns,omitempty"`
 	// The node answers StoreCommand.probed_host.
 	CanProbeHosts bool `protobuf:"varint,91,opt,name=can_probe_hosts,json=canProbeHosts,proto3" json:"can_probe_hosts,omitempty"`
+	// Its own mark, and those of the controllers. Absent if the node stores none.
+	ReleaseMarks  *ReleaseMarks `protobuf:"bytes,92,opt,name=release_marks,json=releaseMarks,proto3" json:"release_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *StoreHello) GetCanProbeHosts() bool {
 	return false
 }
 
+func (x *StoreHello) GetReleaseMarks() *ReleaseMarks {
+	if x != nil {
+		return x.ReleaseMarks
+	}
+	return nil
+}
+
 type StoreBoot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The wire.Position.Boot of a process.
@@ -439,7 +448,9 @@ type StoreHeartbeat struct {
 	// has yet to learn whether it has missed a write. Only a node that lacks this field sends zero.
 	EvidenceAgeNs uint64 `protobuf:"varint,70,opt,name=evidence_age_ns,json=evidenceAgeNs,proto3" json:"evidence_age_ns,omitempty"`
 	// One for each StoreCommand.probed_host since the previous message.
-	HostContacts  []*HostContact `protobuf:"bytes,91,rep,name=host_contacts,json=hostContacts,proto3" json:"host_contacts,omitempty"`
+	HostContacts []*HostContact `protobuf:"bytes,91,rep,name=host_contacts,json=hostContacts,proto3" json:"host_contacts,omitempty"`
+	// Replaces StoreHello.release_marks after each StoreCommand.set_release_mark.
+	ReleaseMarks  *ReleaseMarks `protobuf:"bytes,92,opt,name=release_marks,json=releaseMarks,proto3" json:"release_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +593,13 @@ func (x *StoreHeartbeat) GetEvidenceAgeNs() uint64 {
 func (x *StoreHeartbeat) GetHostContacts() []*HostContact {
 	if x != nil {
 		return x.HostContacts
+	}
+	return nil
+}
+
+func (x *StoreHeartbeat) GetReleaseMarks() *ReleaseMarks {
+	if x != nil {
+		return x.ReleaseMarks
 	}
 	return nil
 }
@@ -1800,6 +1818,7 @@ type StoreCommand struct {
 	//	*StoreCommand_CancelTask
 	//	*StoreCommand_ExchangeManifests
 	//	*StoreCommand_ConfirmConfigurations
+	//	*StoreCommand_SetReleaseMark
 	Body isStoreCommand_Body `protobuf_oneof:"body"`
 	// The leader's term. The node ends the stream at a lower one than it has had, unless that is zero.
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
@@ -1969,6 +1988,15 @@ func (x *StoreCommand) GetConfirmConfigurations() *ConfirmConfigurations {
 	return nil
 }
 
+func (x *StoreCommand) GetSetReleaseMark() *ReleaseMark {
+	if x != nil {
+		if x, ok := x.Body.(*StoreCommand_SetReleaseMark); ok {
+			return x.SetReleaseMark
+		}
+	}
+	return nil
+}
+
 func (x *StoreCommand) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -2061,6 +2089,11 @@ type StoreCommand_ConfirmConfigurations struct {
 	ConfirmConfigurations *ConfirmConfigurations `protobuf:"bytes,70,opt,name=confirm_configurations,json=confirmConfigurations,proto3,oneof"`
 }
 
+type StoreCommand_SetReleaseMark struct {
+	// Only for a node whose Hello has release_marks.
+	SetReleaseMark *ReleaseMark `protobuf:"bytes,92,opt,name=set_release_mark,json=setReleaseMark,proto3,oneof"`
+}
+
 func (*StoreCommand_Admit) isStoreCommand_Body() {}
 
 func (*StoreCommand_Install) isStoreCommand_Body() {}
@@ -2086,6 +2119,8 @@ func (*StoreCommand_CancelTask) isStoreCommand_Body() {}
 func (*StoreCommand_ExchangeManifests) isStoreCommand_Body() {}
 
 func (*StoreCommand_ConfirmConfigurations) isStoreCommand_Body() {}
+
+func (*StoreCommand_SetReleaseMark) isStoreCommand_Body() {}
 
 // AdmitStore answers Hello.
 type AdmitStore struct {
@@ -3096,7 +3131,7 @@ var File_internal_rpc_nodepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/rpc/nodepb/store.proto\x12\fdrainless.v1\x1a\x11api/v1/disk.proto\x1a internal/rpc/nodepb/origin.proto\"\xca\x01\n" +
+	"\x1finternal/rpc/nodepb/store.proto\x12\fdrainless.v1\x1a\x11api/v1/disk.proto\x1a\x1einternal/rpc/nodepb/host.proto\x1a internal/rpc/nodepb/origin.proto\"\xca\x01\n" +
 	"\fStoreMessage\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x18.drainless.v1.StoreHelloH\x00R\x05hello\x12<\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1c.drainless.v1.StoreHeartbeatH\x00R\theartbeat\x12B\n" +
@@ -3107,7 +3142,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\n" +
 	"boot_count\x18\x02 \x01(\x04R\tbootCount\x12!\n" +
 	"\flog_position\x18\x03 \x01(\x04R\vlogPosition\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\xde\x04\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"\x9f\x05\n" +
 	"\n" +
 	"StoreHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -3126,10 +3161,11 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\bfeatures\x18\x0f \x03(\tR\bfeatures\x12'\n" +
 	"\x0fsteady_segments\x180 \x03(\x06R\x0esteadySegments\x12$\n" +
 	"\x0eprocess_age_ns\x18Z \x01(\x03R\fprocessAgeNs\x12&\n" +
-	"\x0fcan_probe_hosts\x18[ \x01(\bR\rcanProbeHosts\">\n" +
+	"\x0fcan_probe_hosts\x18[ \x01(\bR\rcanProbeHosts\x12?\n" +
+	"\rrelease_marks\x18\\ \x01(\v2\x1a.drainless.v1.ReleaseMarksR\freleaseMarks\">\n" +
 	"\tStoreBoot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\xce\x05\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\"\x8f\x06\n" +
 	"\x0eStoreHeartbeat\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.drainless.v1.StorePositionR\bposition\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -3152,7 +3188,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x10packed_snapshots\x18> \x03(\x06R\x0fpackedSnapshots\x12.\n" +
 	"\x05tasks\x18= \x03(\v2\x18.drainless.v1.TaskReportR\x05tasks\x12&\n" +
 	"\x0fevidence_age_ns\x18F \x01(\x04R\revidenceAgeNs\x12>\n" +
-	"\rhost_contacts\x18[ \x03(\v2\x19.drainless.v1.HostContactR\fhostContactsB\r\n" +
+	"\rhost_contacts\x18[ \x03(\v2\x19.drainless.v1.HostContactR\fhostContacts\x12?\n" +
+	"\rrelease_marks\x18\\ \x01(\v2\x1a.drainless.v1.ReleaseMarksR\freleaseMarksB\r\n" +
 	"\v_live_bytes\"T\n" +
 	"\vHostContact\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\"\n" +
@@ -3262,7 +3299,7 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\xd4\b\n" +
+	"attempt_id\x18\x04 \x01(\x06R\tattemptId\"\x9b\t\n" +
 	"\fStoreCommand\x120\n" +
 	"\x05admit\x18\x01 \x01(\v2\x18.drainless.v1.AdmitStoreH\x00R\x05admit\x129\n" +
 	"\ainstall\x18\x02 \x01(\v2\x1d.drainless.v1.InstallSegmentsH\x00R\ainstall\x123\n" +
@@ -3278,7 +3315,8 @@ const file_internal_rpc_nodepb_store_proto_rawDesc = "" +
 	"\vcancel_task\x18> \x01(\x06H\x00R\n" +
 	"cancelTask\x12P\n" +
 	"\x12exchange_manifests\x18? \x01(\v2\x1f.drainless.v1.ExchangeManifestsH\x00R\x11exchangeManifests\x12\\\n" +
-	"\x16confirm_configurations\x18F \x01(\v2#.drainless.v1.ConfirmConfigurationsH\x00R\x15confirmConfigurations\x12\x12\n" +
+	"\x16confirm_configurations\x18F \x01(\v2#.drainless.v1.ConfirmConfigurationsH\x00R\x15confirmConfigurations\x12E\n" +
+	"\x10set_release_mark\x18\\ \x01(\v2\x19.drainless.v1.ReleaseMarkH\x00R\x0esetReleaseMark\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12H\n" +
 	"\x12committed_position\x182 \x01(\v2\x19.drainless.v1.LogPositionR\x11committedPosition\x12C\n" +
 	"\x10position_to_save\x183 \x01(\v2\x19.drainless.v1.LogPositionR\x0epositionToSave\x12+\n" +
@@ -3407,7 +3445,9 @@ var file_internal_rpc_nodepb_store_proto_goTypes = []any{
 	(*DescribeSegments)(nil),      // 34: drainless.v1.DescribeSegments
 	(*LogPosition)(nil),           // 35: drainless.v1.LogPosition
 	(*Origin)(nil),                // 36: drainless.v1.Origin
-	(*v1.GrantDiskResponse)(nil),  // 37: drainless.v1.GrantDiskResponse
+	(*ReleaseMarks)(nil),          // 37: drainless.v1.ReleaseMarks
+	(*v1.GrantDiskResponse)(nil),  // 38: drainless.v1.GrantDiskResponse
+	(*ReleaseMark)(nil),           // 39: drainless.v1.ReleaseMark
 }
 var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	2,  // 0: drainless.v1.StoreMessage.hello:type_name -> drainless.v1.StoreHello
@@ -3418,50 +3458,53 @@ var file_internal_rpc_nodepb_store_proto_depIdxs = []int32{
 	15, // 5: drainless.v1.StoreHello.segments:type_name -> drainless.v1.SegmentReport
 	3,  // 6: drainless.v1.StoreHello.boots:type_name -> drainless.v1.StoreBoot
 	36, // 7: drainless.v1.StoreHello.origin:type_name -> drainless.v1.Origin
-	1,  // 8: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
-	15, // 9: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
-	6,  // 10: drainless.v1.StoreHeartbeat.snapshots:type_name -> drainless.v1.SnapshotReport
-	13, // 11: drainless.v1.StoreHeartbeat.tasks:type_name -> drainless.v1.TaskReport
-	5,  // 12: drainless.v1.StoreHeartbeat.host_contacts:type_name -> drainless.v1.HostContact
-	7,  // 13: drainless.v1.SnapshotReport.snapshots:type_name -> drainless.v1.SnapshotSpace
-	8,  // 14: drainless.v1.SnapshotReport.manifests:type_name -> drainless.v1.SnapshotManifest
-	9,  // 15: drainless.v1.SnapshotManifest.disks:type_name -> drainless.v1.ManifestDisk
-	8,  // 16: drainless.v1.ExchangeManifests.manifests:type_name -> drainless.v1.SnapshotManifest
-	37, // 17: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
-	12, // 18: drainless.v1.StartTask.copy:type_name -> drainless.v1.SnapshotCopy
-	16, // 19: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
-	17, // 20: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
-	19, // 21: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
-	26, // 22: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
-	27, // 23: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
-	28, // 24: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
-	29, // 25: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
-	31, // 26: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
-	34, // 27: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
-	23, // 28: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
-	14, // 29: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
-	11, // 30: drainless.v1.StoreCommand.start_task:type_name -> drainless.v1.StartTask
-	10, // 31: drainless.v1.StoreCommand.exchange_manifests:type_name -> drainless.v1.ExchangeManifests
-	20, // 32: drainless.v1.StoreCommand.confirm_configurations:type_name -> drainless.v1.ConfirmConfigurations
-	35, // 33: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
-	35, // 34: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
-	22, // 35: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
-	21, // 36: drainless.v1.AdmitStore.superseded_grants:type_name -> drainless.v1.SupersededGrants
-	22, // 37: drainless.v1.ConfirmConfigurations.outdated_segments:type_name -> drainless.v1.SegmentVersion
-	24, // 38: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
-	25, // 39: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
-	30, // 40: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
-	32, // 41: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
-	33, // 42: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
-	33, // 43: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
-	21, // 44: drainless.v1.OwnerRelease.superseded_grants:type_name -> drainless.v1.SupersededGrants
-	0,  // 45: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
-	18, // 46: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
-	46, // [46:47] is the sub-list for method output_type
-	45, // [45:46] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	37, // 8: drainless.v1.StoreHello.release_marks:type_name -> drainless.v1.ReleaseMarks
+	1,  // 9: drainless.v1.StoreHeartbeat.position:type_name -> drainless.v1.StorePosition
+	15, // 10: drainless.v1.StoreHeartbeat.segments:type_name -> drainless.v1.SegmentReport
+	6,  // 11: drainless.v1.StoreHeartbeat.snapshots:type_name -> drainless.v1.SnapshotReport
+	13, // 12: drainless.v1.StoreHeartbeat.tasks:type_name -> drainless.v1.TaskReport
+	5,  // 13: drainless.v1.StoreHeartbeat.host_contacts:type_name -> drainless.v1.HostContact
+	37, // 14: drainless.v1.StoreHeartbeat.release_marks:type_name -> drainless.v1.ReleaseMarks
+	7,  // 15: drainless.v1.SnapshotReport.snapshots:type_name -> drainless.v1.SnapshotSpace
+	8,  // 16: drainless.v1.SnapshotReport.manifests:type_name -> drainless.v1.SnapshotManifest
+	9,  // 17: drainless.v1.SnapshotManifest.disks:type_name -> drainless.v1.ManifestDisk
+	8,  // 18: drainless.v1.ExchangeManifests.manifests:type_name -> drainless.v1.SnapshotManifest
+	38, // 19: drainless.v1.StartTask.disks:type_name -> drainless.v1.GrantDiskResponse
+	12, // 20: drainless.v1.StartTask.copy:type_name -> drainless.v1.SnapshotCopy
+	16, // 21: drainless.v1.SegmentReport.description:type_name -> drainless.v1.SegmentDescription
+	17, // 22: drainless.v1.SegmentDescription.grants:type_name -> drainless.v1.KnownGrant
+	19, // 23: drainless.v1.StoreCommand.admit:type_name -> drainless.v1.AdmitStore
+	26, // 24: drainless.v1.StoreCommand.install:type_name -> drainless.v1.InstallSegments
+	27, // 25: drainless.v1.StoreCommand.delete:type_name -> drainless.v1.DeleteDisks
+	28, // 26: drainless.v1.StoreCommand.refuse:type_name -> drainless.v1.RefuseStore
+	29, // 27: drainless.v1.StoreCommand.propose:type_name -> drainless.v1.ProposeSuccessors
+	31, // 28: drainless.v1.StoreCommand.release_owners:type_name -> drainless.v1.ReleaseOwners
+	34, // 29: drainless.v1.StoreCommand.describe:type_name -> drainless.v1.DescribeSegments
+	23, // 30: drainless.v1.StoreCommand.search_former_replicas:type_name -> drainless.v1.SearchFormerReplicas
+	14, // 31: drainless.v1.StoreCommand.delete_snapshots:type_name -> drainless.v1.DeleteSnapshots
+	11, // 32: drainless.v1.StoreCommand.start_task:type_name -> drainless.v1.StartTask
+	10, // 33: drainless.v1.StoreCommand.exchange_manifests:type_name -> drainless.v1.ExchangeManifests
+	20, // 34: drainless.v1.StoreCommand.confirm_configurations:type_name -> drainless.v1.ConfirmConfigurations
+	39, // 35: drainless.v1.StoreCommand.set_release_mark:type_name -> drainless.v1.ReleaseMark
+	35, // 36: drainless.v1.StoreCommand.committed_position:type_name -> drainless.v1.LogPosition
+	35, // 37: drainless.v1.StoreCommand.position_to_save:type_name -> drainless.v1.LogPosition
+	22, // 38: drainless.v1.AdmitStore.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	21, // 39: drainless.v1.AdmitStore.superseded_grants:type_name -> drainless.v1.SupersededGrants
+	22, // 40: drainless.v1.ConfirmConfigurations.outdated_segments:type_name -> drainless.v1.SegmentVersion
+	24, // 41: drainless.v1.SearchFormerReplicas.sets:type_name -> drainless.v1.FormerReplicaSet
+	25, // 42: drainless.v1.FormerReplicaSet.replicas:type_name -> drainless.v1.FormerReplica
+	30, // 43: drainless.v1.ProposeSuccessors.proposals:type_name -> drainless.v1.SuccessorProposal
+	32, // 44: drainless.v1.ReleaseOwners.releases:type_name -> drainless.v1.OwnerRelease
+	33, // 45: drainless.v1.OwnerRelease.positions:type_name -> drainless.v1.WitnessedPosition
+	33, // 46: drainless.v1.OwnerRelease.exact_position:type_name -> drainless.v1.WitnessedPosition
+	21, // 47: drainless.v1.OwnerRelease.superseded_grants:type_name -> drainless.v1.SupersededGrants
+	0,  // 48: drainless.v1.StoreService.ConnectStore:input_type -> drainless.v1.StoreMessage
+	18, // 49: drainless.v1.StoreService.ConnectStore:output_type -> drainless.v1.StoreCommand
+	49, // [49:50] is the sub-list for method output_type
+	48, // [48:49] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_store_proto_init() }
@@ -3469,6 +3512,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 	if File_internal_rpc_nodepb_store_proto != nil {
 		return
 	}
+	file_internal_rpc_nodepb_host_proto_init()
 	file_internal_rpc_nodepb_origin_proto_init()
 	file_internal_rpc_nodepb_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*StoreMessage_Hello)(nil),
@@ -3495,6 +3539,7 @@ func file_internal_rpc_nodepb_store_proto_init() {
 		(*StoreCommand_CancelTask)(nil),
 		(*StoreCommand_ExchangeManifests)(nil),
 		(*StoreCommand_ConfirmConfigurations)(nil),
+		(*StoreCommand_SetReleaseMark)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -19,6 +19,7 @@ import (
 
 	"drainless/internal/platform/clock"
 	"drainless/internal/platform/processors"
+	"drainless/internal/rpc/markfile"
 	"drainless/internal/rpc/nodelink"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/store/engine"
@@ -36,6 +37,7 @@ type daemon struct {
 	mountPoint string
 	health     health
 	hostLinks  hostLinks
+	marks      *markfile.File
 
 	commitSignal, maintenanceSignal, incarnationSignal signal
 
@@ -131,6 +133,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { d.probeDisk(ctx); return nil })
 	group.Go(func() error { d.acceptConnections(ctx, listener, limits.maxOpenCount); return nil })
 	group.Go(func() error {
+		d.marks = markfile.Open(d.config.DataDirectory, d.logger)
 		linkConfig := nodelink.Config{Transport: d.config.Transport, Addresses: d.config.ControllerAddresses, Logger: d.logger, Telemetry: d.config.Telemetry}
 		linkConfig.PositionPath = filepath.Join(d.config.DataDirectory, "controller-position")
 		return nodelink.Run(ctx, linkConfig, nodelink.OpenStore, func(ctx context.Context, stream nodelink.StoreStream) error {

@@ -23,6 +23,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	hello.Address, hello.FailureDomain, hello.MountPoint = address, d.config.FailureDomain, d.mountPoint
 	hello.Origin = origin.New(d.config.MachineID, d.config.DataDirectory)
 	hello.MachineId, hello.ProcessAgeNs, hello.CanProbeHosts = hello.Origin.MachineId, int64(origin.GetProcessAge()), true
+	hello.ReleaseMarks = d.marks.GetMarks()
 	_, err := d.engine.Commit()
 	d.commitSignal.raise()
 	if err != nil {
@@ -43,6 +44,7 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 	var heartbeatTime time.Time
 	var probedHosts []string
 	var packsSnapshots bool
+	var unreportedMarks *nodepb.ReleaseMarks
 	for {
 		select {
 		case err := <-receiveErrors:
@@ -56,6 +58,10 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			if admission := command.GetAdmit(); admission != nil {
 				packsSnapshots = admission.TakesPackedSnapshots
 			}
+			if mark := command.GetSetReleaseMark(); mark != nil {
+				d.marks.Put(mark)
+				unreportedMarks = d.marks.GetMarks()
+			}
 			if tasks.ApplyCommand(ctx, command); command.ProbedHost != "" {
 				probedHosts = sliceset.Add(probedHosts, command.ProbedHost)
 			}
@@ -64,11 +70,12 @@ func (d *daemon) serveController(ctx context.Context, stream nodelink.StoreStrea
 			if err != nil {
 				return err
 			}
-			if len(heartbeat.Segments)+len(heartbeat.Snapshots)+len(probedHosts) == 0 && !tasks.HasEndedTask() && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
+			if len(heartbeat.Segments)+len(heartbeat.Snapshots)+len(probedHosts) == 0 && unreportedMarks == nil && !tasks.HasEndedTask() && time.Since(heartbeatTime) < nodelink.HeartbeatInterval {
 				continue
 			}
 			d.fillHeartbeat(heartbeat)
 			heartbeat.Tasks = tasks.TakeReports()
+			heartbeat.ReleaseMarks, unreportedMarks = unreportedMarks, nil
 			for _, name := range probedHosts {
 				heartbeat.HostContacts = append(heartbeat.HostContacts, d.hostLinks.getContact(name))
 			}

@@ -67,7 +67,7 @@ type Host struct {
 
 	world  *World
 	bootID uint64
-	// releaseMark is nil until the first one of this boot.
+	// releaseMark is nil until the first one.
 	releaseMark *nodepb.ReleaseMark
 	// bootTime is when the current boot began, or zero while the host is powered off.
 	bootTime time.Time
@@ -137,7 +137,9 @@ func (h *Host) PowerOff() {
 		v.copy.end()
 	}
 	h.vms.Clear()
-	h.releaseMark = nil
+	if h.releaseMark != nil {
+		h.releaseMark = h.releaseMark.CopyForNextBoot()
+	}
 	h.bootID, h.bootTime, h.MayBeSuperseded = h.world.Random.Uint64(), time.Time{}, false
 }
 

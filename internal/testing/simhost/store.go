@@ -26,6 +26,7 @@ type StoreImage struct {
 	deletedDisks map[vdisk.ID]bool
 	// droppedConfigs has the configuration with which the node has last dropped a replica. No Hello lists it.
 	droppedConfigs map[segmentKey]*signedConfig
+	releaseMarks   *nodepb.ReleaseMarks
 }
 
 // Store is a simulated store node. It has configurations and no data.
@@ -112,13 +113,13 @@ func (s *Store) Kill() {
 // Wipe kills the node and empties its disk.
 func (s *Store) Wipe() {
 	s.Restore(StoreImage{position: &nodepb.StorePosition{Incarnation: s.world.Random.Uint64()}, replicas: map[segmentKey]simulatedReplica{}, deletedDisks: map[vdisk.ID]bool{},
-		droppedConfigs: map[segmentKey]*signedConfig{}})
+		droppedConfigs: map[segmentKey]*signedConfig{}, releaseMarks: &nodepb.ReleaseMarks{}})
 }
 
 // CopyImage returns a copy of the node's disk.
 func (s *Store) CopyImage() StoreImage {
 	return StoreImage{position: proto.CloneOf(s.image.position), boots: s.image.boots, replicas: maps.Clone(s.image.replicas), deletedDisks: maps.Clone(s.image.deletedDisks),
-		droppedConfigs: maps.Clone(s.image.droppedConfigs)}
+		droppedConfigs: maps.Clone(s.image.droppedConfigs), releaseMarks: s.image.releaseMarks}
 }
 
 // Restore kills the node and replaces its disk with image.
@@ -151,6 +152,7 @@ func (s *Store) Connect(link *Link[nodepb.StoreMessage]) {
 	hello := &nodepb.StoreHello{
 		Features: s.Features, Address: s.Address, FailureDomain: s.FailureDomain, MountPoint: s.MountPoint, Origin: s.Origin, MachineId: s.Origin.GetMachineId(),
 		Position: proto.CloneOf(s.image.position), RecoveredPosition: s.recovered, Boots: s.image.boots, CanProbeHosts: s.CanProbeHosts,
+		ReleaseMarks: s.image.releaseMarks,
 	}
 	for _, key := range s.listKeys() {
 		hello.Segments = append(hello.Segments, s.buildReport(key))
@@ -209,6 +211,12 @@ func (s *Store) HandleCommand(link *Link[nodepb.StoreMessage], command *nodepb.S
 	}
 	if confirmation := command.GetConfirmConfigurations(); confirmation != nil || command.GetAdmit() != nil {
 		s.AwaitsConfirmation, s.UnreportedStores = command.GetAdmit().GetMayLackConfigurations(), confirmation.GetUnreportedStores()
+	}
+	if mark := command.GetSetReleaseMark(); mark != nil {
+		s.image.releaseMarks = s.image.releaseMarks.WithMark(mark)
+		s.Health.ReleaseMarks = s.image.releaseMarks
+		s.SendHeartbeat()
+		s.Health.ReleaseMarks = nil
 	}
 	if task := command.GetStartTask(); task != nil && task.Work == nil {
 		s.fenceDisks(task)

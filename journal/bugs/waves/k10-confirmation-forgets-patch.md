@@ -9,8 +9,11 @@ The hook's runner can then still report its end. A host that is safe by a cordon
 
 **Cost.** One round trip before "safe", and one more write of the host's record for each change of its permit. Marks begin once `controller-records-5` is enabled, since a leader of 0.4.0 would clear none.
 
-**Not covered.** The mark ends with the host's boot, so a host that crashes during its hook while no leader has the permit reports none. Machines without an agent store none. Until a host has reported, its store node does not count as down. The operator's confirmation still answers for these.
+**A reboot before the report** (`restore-forgets-permit-after-reboot`). The mark ended with the host's boot, so a host that crashed during its hook while no leader had the permit reported none.
+The agent now also syncs it to its `--state-directory`, which the packaged unit provides. A later boot reports it without the ban on starting guests, and the leader applies that boot to the permit before it adopts it.
+Cordoning every host that has rebooted since the backup was rejected, since it would leave no host in service after a power cut. The fix costs one synced file per change of a permit. The agent waits for it for at most 1 s, so that a host with a failing disk remains patchable.
 
-The first case is `restore-forgets-permit-after-reboot`. An agent has no state that outlasts a boot, so that host reports what one reports that has merely crashed. Cordoning every host that has rebooted since the backup would leave no host in service after a power cut. A fix needs a durable directory on each host.
+**Not covered.** An agent without a state directory, and a patch that erases it. The operator's confirmation still answers for these. [Machines without an agent](restore-forgets-permit-without-agent.md) have their own marks.
 
-**Tests.** `TestRestoreKeepsThePermitOfAHostThatRebootsBeforeItReports` is expected to fail. `TestRestoreAdoptsTheHookThatItsRecordsLack`, `TestRestoreKeepsEveryHostThatWasSafeCordoned`.
+**Tests.** `TestRestoreAdoptsTheHookThatItsRecordsLack`, `TestRestoreKeepsEveryHostThatWasSafeCordoned`, `TestRestoreKeepsThePermitOfAHostThatRebootsBeforeItReports`, `TestAdoptedPermitCountsTheRebootThatFollowedItsHook`,
+and `TestConfirmationKeepsThePatchOfAHostThatHasRebooted` on real processes.

@@ -256,6 +256,9 @@ func (h *Host) DescribeBlocker(blocker Blocker) string {
 	case NeedsPermit:
 		return fmt.Sprintf("its machine also runs a store node or a controller, so only a wave or `host drain %s` releases it", h.Name)
 	case LacksReleaseMark:
+		if h.IsAgentless() {
+			return "no store node has saved its permit yet"
+		}
 		return "its agent has not yet confirmed that it starts no guest"
 	default:
 		return ""

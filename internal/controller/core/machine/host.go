@@ -59,7 +59,6 @@ type Host struct {
 	isConnected bool
 	// libvirt is from the latest session, and may be nil.
 	libvirt *nodepb.LibvirtReport
-	marks   releaseMarks
 	// These two are zero until the first such event in this term.
 	connectTime, disconnectTime time.Time
 	connectionCount             uint64
@@ -74,7 +73,7 @@ type Host struct {
 }
 
 func (r *Registry) addHost(value *record.Host) *Host {
-	h := &Host{Host: value, registry: r, node: r.getOrAddNode(pki.RoleHost, value.Name, value, &value.LastAwaitedPermit)}
+	h := &Host{Host: value, registry: r, node: r.getOrAddNode(pki.RoleHost, value.Name, value, &value.LastAwaitedPermit, &value.ReleaseMarkSequence)}
 	r.hosts[h.Name], h.node.host = h, h
 	h.node.load(h.Origin, h.HandoffAddress != "")
 	h.updateCounts()
@@ -194,7 +193,7 @@ func (h *Host) Connect(hello *nodepb.HostHello) {
 	}
 	n.applyOrigin(hello.Origin)
 	h.Apply(Booted{BootID: h.BootId, KernelStartUnixNs: n.kernelStartUnixNs})
-	h.marks = releaseMarks{}
+	n.marks = releaseMarks{}
 	h.ApplyReleaseMark(hello.ReleaseMark)
 	if h.registry.permits.Len() > 0 && h.standsForMachine() {
 		for peer := range n.scanPeers(pki.RoleHost) {

@@ -18,9 +18,10 @@ import (
 type node struct {
 	pki.Identity
 	registry *Registry
-	// stored is its record, and lastAwaitedPermit a field of that.
-	stored            record.Record
-	lastAwaitedPermit *uint64
+	// stored is its record, and the next two are fields of that.
+	stored                                 record.Record
+	lastAwaitedPermit, releaseMarkSequence *uint64
+	marks                                  releaseMarks
 	// origin is valid if hasReported is set.
 	origin      *nodepb.Origin
 	hasReported bool
@@ -48,20 +49,20 @@ const (
 	anyCard = "*"
 )
 
-func (r *Registry) getOrAddNode(role pki.Role, name string, stored record.Record, lastAwaitedPermit *uint64) *node {
+func (r *Registry) getOrAddNode(role pki.Role, name string, stored record.Record, lastAwaitedPermit, releaseMarkSequence *uint64) *node {
 	identity := pki.Identity{Role: role, Name: name}
 	if r.nodes[identity] == nil {
-		r.nodes[identity] = &node{Identity: identity, registry: r, stored: stored, lastAwaitedPermit: lastAwaitedPermit}
+		r.nodes[identity] = &node{Identity: identity, registry: r, stored: stored, lastAwaitedPermit: lastAwaitedPermit, releaseMarkSequence: releaseMarkSequence}
 	}
 	return r.nodes[identity]
 }
 
 func (r *Registry) getStoreNode(s *segments.Store) *node {
-	return r.getOrAddNode(pki.RoleStore, s.Name, s.Store, &s.LastAwaitedPermit)
+	return r.getOrAddNode(pki.RoleStore, s.Name, s.Store, &s.LastAwaitedPermit, &s.ReleaseMarkSequence)
 }
 
 func (r *Registry) getControllerNode(known *controllers.Controller) *node {
-	return r.getOrAddNode(pki.RoleController, known.Name, known.Controller, &known.LastAwaitedPermit)
+	return r.getOrAddNode(pki.RoleController, known.Name, known.Controller, &known.LastAwaitedPermit, &known.ReleaseMarkSequence)
 }
 
 func (n *node) getStore() *segments.Store {
@@ -161,6 +162,8 @@ func (r *Registry) UpdateStore(s *segments.Store) {
 	n := r.getStoreNode(s)
 	if s.IsConnected() {
 		n.applyOrigin(s.Origin)
+	} else {
+		r.removeMarkKeeper(n)
 	}
 	n.refreshAgentless()
 }
@@ -170,6 +173,10 @@ func (r *Registry) UpdateController(known *controllers.Controller) {
 	n := r.getControllerNode(known)
 	n.applyOrigin(known.GetOrigin())
 	n.refreshAgentless()
+	if mark := r.marksOfUnknownControllers[n.Name]; mark != nil {
+		delete(r.marksOfUnknownControllers, n.Name)
+		n.applyKeptMark(mark)
+	}
 }
 
 // IsStoreDown reports whether a store node counts as down, since its machine may stop at any time.

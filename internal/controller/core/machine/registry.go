@@ -25,6 +25,7 @@ import (
 	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/pki"
 )
 
@@ -73,13 +74,18 @@ type Registry struct {
 	// permits are the open ones, oldest first.
 	permits          *btree.BTreeG[*permit]
 	lastPermitNumber uint64
+
+	// markKeepers are the connected store nodes that store release marks, by name.
+	markKeepers btree.Map[string, func(*nodepb.StoreCommand)]
+	// marksOfUnknownControllers has, by name, those that restored records cannot adopt until their holder has linked.
+	marksOfUnknownControllers map[string]*nodepb.ReleaseMark
 }
 
 // NewRegistry returns a registry without hosts.
 func NewRegistry(config Config) *Registry {
 	return &Registry{
 		config: config, hosts: map[string]*Host{}, agentlessHosts: map[string]*Host{},
-		nodes: map[pki.Identity]*node{}, nodesByMachine: map[machineKey][]*node{},
+		nodes: map[pki.Identity]*node{}, nodesByMachine: map[machineKey][]*node{}, marksOfUnknownControllers: map[string]*nodepb.ReleaseMark{},
 		permits: btree.NewBTreeGOptions(isPermitOlder, btree.Options{NoLocks: true}), lastPermitNumber: format3PermitNumber,
 	}
 }

@@ -1,18 +1,22 @@
 package machine
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"drainless/internal/controller/core/text"
+	"drainless/internal/controller/core/writes"
 	"drainless/internal/controller/record"
 	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
+	"drainless/internal/rpc/pki"
 )
 
 // Restored records may lack a permit, and libvirt starts domains without the leader. So a host's agent
-// stores a nodepb.ReleaseMark before the host is reported safe, and reports it until its boot ends.
+// stores a nodepb.ReleaseMark before the host is reported safe, and reports it in each Hello.
 
-// releaseMarks are those of a host's current session.
+// releaseMarks are those of a node's current session, or of the whole term for a controller.
 type releaseMarks struct {
 	// reported is nil if the agent stores none. latest is reported, or the mark that is about to replace it.
 	reported, latest *nodepb.ReleaseMark
@@ -20,13 +24,17 @@ type releaseMarks struct {
 
 // usesReleaseMark is false while a leader of release 0.4.0, which clears no mark, may take over.
 func (h *Host) usesReleaseMark() bool {
-	return h.isConnected && h.marks.reported != nil && h.registry.config.IsFeatureEnabled(feature.Records5)
+	hasKeeper := h.isConnected && h.node.marks.reported != nil
+	if h.node.Role == pki.RoleController {
+		hasKeeper = h.registry.markKeepers.Len() > 0
+	}
+	return hasKeeper && h.registry.config.IsFeatureEnabled(feature.Records5)
 }
 
 // decodeMarkedPermit returns the zero State for a mark without a valid permit.
 func decodeMarkedPermit(mark *nodepb.ReleaseMark) State {
 	var stored record.Permit
-	if proto.Unmarshal(mark.Permit, &stored) != nil {
+	if proto.Unmarshal(mark.GetPermit(), &stored) != nil {
 		return State{}
 	}
 	state := decodeState(&stored)
@@ -39,19 +47,20 @@ func (h *Host) lacksReleaseMark() bool {
 	if !h.usesReleaseMark() {
 		return false
 	}
-	state, marked := h.GetPermit(), decodeMarkedPermit(h.marks.reported)
-	return !h.marks.reported.MayReboot || !h.marks.latest.MayReboot || state.IsOpen() && !marked.IsOpen() ||
+	state, marked := h.GetPermit(), decodeMarkedPermit(h.node.marks.reported)
+	return !h.node.marks.reported.GetMayReboot() || !h.node.marks.latest.GetMayReboot() || state.IsOpen() && !marked.IsOpen() ||
 		state.MayBePatching() && !marked.MayBePatching() || state.IsRebootPending && !marked.IsRebootExpected()
 }
 
-// UpdateReleaseMark returns the mark that must be sent to the host after the current group, or nil.
+// UpdateReleaseMark returns the mark that must be sent to the host's agent after the current group, or nil.
+// It sends that of an agentless host itself.
 func (h *Host) UpdateReleaseMark() *nodepb.ReleaseMark {
 	if !h.usesReleaseMark() {
 		return nil
 	}
-	latest, state := h.marks.latest, h.GetPermit()
-	mark := &nodepb.ReleaseMark{MayReboot: state.IsOpen() || h.IsCordoned && (latest.MayReboot || h.FindBlocker() == LacksReleaseMark)}
-	if mark.MayReboot == latest.MayReboot && state == decodeMarkedPermit(latest) {
+	latest, state := h.node.marks.latest, h.GetPermit()
+	mark := &nodepb.ReleaseMark{Holder: h.Name, MayReboot: state.IsOpen() || h.IsCordoned && (latest.GetMayReboot() || h.FindBlocker() == LacksReleaseMark)}
+	if mark.MayReboot == latest.GetMayReboot() && state == decodeMarkedPermit(latest) {
 		return nil
 	}
 	if state.IsOpen() {
@@ -61,9 +70,17 @@ func (h *Host) UpdateReleaseMark() *nodepb.ReleaseMark {
 		mark.WaveId = h.Maintenance.GetWaveId()
 	}
 	// The clock orders the marks of records that have diverged.
-	mark.Sequence = max(h.ReleaseMarkSequence+1, uint64(h.registry.config.Clock.Now().UnixNano()))
-	h.Edit().ReleaseMarkSequence, h.marks.latest = mark.Sequence, mark
+	mark.Sequence = max(*h.node.releaseMarkSequence+1, uint64(h.registry.config.Clock.Now().UnixNano()))
+	h.node.setReleaseMarkSequence(mark.Sequence)
+	if h.node.marks.latest = mark; h.IsAgentless() {
+		h.node.sendToMarkKeepers(mark)
+		return nil
+	}
 	return mark
+}
+
+func (n *node) setReleaseMarkSequence(sequence uint64) {
+	writes.Set(n.registry.config.Writes, n.stored, n.releaseMarkSequence, sequence)
 }
 
 // ApplyReleaseMark takes the mark that the host has reported, which may be nil. One that the
@@ -72,11 +89,11 @@ func (h *Host) ApplyReleaseMark(mark *nodepb.ReleaseMark) {
 	if mark == nil {
 		return
 	}
-	if h.marks.reported = mark; mark.Sequence >= h.marks.latest.GetSequence() {
-		h.marks.latest = mark
+	if h.node.marks.reported = mark; mark.Sequence >= h.node.marks.latest.GetSequence() {
+		h.node.marks.latest = mark
 	}
-	if mark.Sequence > h.ReleaseMarkSequence {
-		if h.Edit().ReleaseMarkSequence = mark.Sequence; mark.MayReboot {
+	if mark.Sequence > *h.node.releaseMarkSequence {
+		if h.node.setReleaseMarkSequence(mark.Sequence); mark.MayReboot || len(mark.Permit) > 0 {
 			h.adoptReleaseMark(mark)
 		}
 	}
@@ -84,9 +101,16 @@ func (h *Host) ApplyReleaseMark(mark *nodepb.ReleaseMark) {
 }
 
 func (h *Host) adoptReleaseMark(mark *nodepb.ReleaseMark) {
-	h.registry.config.Logger.Warn("cordoning a host that was reported safe under other records", "host", h.Name, "wave_id", text.FormatID(mark.WaveId))
 	marked := decodeMarkedPermit(mark)
-	if !marked.IsHeldByWave && !marked.IsRebootExpected() {
+	isOperatorCordon := !marked.IsHeldByWave && !marked.IsRebootExpected()
+	if h.isConnected && marked.BootID != h.BootId {
+		marked = Apply(marked, Booted{BootID: h.BootId, KernelStartUnixNs: cmp.Or(h.node.kernelStartUnixNs, h.node.processStartUnixNs)})
+	}
+	if h.IsAgentless() && !Apply(marked, LeftWave{}).IsOpen() {
+		return // It takes no VMs, so a cordon without a permit would guard nothing.
+	}
+	h.registry.config.Logger.Warn("cordoning a host that was reported safe under other records", "host", h.Name, "wave_id", text.FormatID(mark.WaveId))
+	if isOperatorCordon {
 		h.Edit().HasOperatorCordon = true
 	} else if !h.GetPermit().IsHeldByWave {
 		h.workload.SetReleasingWave(mark.WaveId)

@@ -1,7 +1,6 @@
 package machine_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -11,8 +10,8 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/coretest"
+	"drainless/internal/rpc/feature"
 	"drainless/internal/rpc/nodepb"
-	"drainless/internal/testing/knownissue"
 )
 
 // A leader serves restored records only once an operator has confirmed that no patch runs. The permits that they or the agents have stay open even so.
@@ -146,27 +145,74 @@ func TestPermitOfAStoreNodeWithoutAHostIsShownAfterARestore(t *testing.T) {
 }
 
 func TestRestoreKeepsThePermitOfAMachineWithoutAnAgent(t *testing.T) {
-	c := coretest.NewSharedCluster(t, 1, 2, 3)
-	c.Stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
-	c.DisconnectStore(c.Stores[2])
-	c.Sleep(time.Second)
-	c.CreateVM("vm", "host-0")
-	backup := c.TakeMarkedBackup()
-	c.StartWave(coretest.NewHookPolicy(1), "store-2")
-	c.WaitForPhase(coretest.HostSafe)
-	c.DrainHosts(1, "host-1")
-	c.Sleep(10 * time.Second)
-	require.NotContains(t, c.ListSafeHosts(), "host-1", "store-2 counts as down")
+	for _, restartsDuringHook := range []bool{false, true} {
+		c := coretest.NewSharedCluster(t, 1, 2, 3)
+		c.Stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
+		c.DisconnectStore(c.Stores[2])
+		c.Sleep(time.Second)
+		c.CreateVM("vm", "host-0")
+		backup := c.TakeMarkedBackup()
+		c.StartWave(coretest.NewHookPolicy(1), "store-2")
+		c.WaitForPhase(coretest.HostSafe)
+		c.DrainHosts(1, "host-1")
+		c.Sleep(10 * time.Second)
+		require.NotContains(t, c.ListSafeHosts(), "host-1", "store-2 counts as down")
+		if restartsDuringHook {
+			require.Len(t, c.ClaimHosts(7), 1)
+			c.Term = nil
+			c.Stores[2].Kill()
+			c.Stores[2].Start()
+		}
 
-	c.RestoreEtcd(backup)
-	c.Sleep(10 * time.Second)
-	c.DrainHosts(1, "host-1")
-	c.Sleep(10 * time.Second)
-	var violation error
-	if c.GetHost("host-1").IsSafeToReboot {
-		violation = errors.New("the machines of store-1 and store-2 may both reboot")
+		c.RestoreEtcd(backup)
+		c.Sleep(10 * time.Second)
+		c.DrainHosts(1, "host-1")
+		for range 2 {
+			c.Sleep(10 * time.Second)
+			require.False(t, c.GetHost("host-1").IsSafeToReboot, "the machines of store-1 and store-2 may both reboot")
+			c.RestartController(0)
+		}
+		c.Sleep(time.Second)
+		require.Contains(t, c.GetStore("store-2").Problem, "`host uncordon store-2 --force`")
+		coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"store-2"}, Force: true})
+		c.WaitUntil("host-1 is safe", func() bool { return c.GetHost("host-1").IsSafeToReboot })
+
+		c.RestoreEtcd(backup)
+		c.Sleep(10 * time.Second)
+		require.NotContains(t, c.GetStore("store-2").Problem, "uncordon", "the uncordon has cleared the node's mark")
 	}
-	knownissue.ExpectFailure(t, "restore-forgets-permit-without-agent", violation)
+}
+
+func TestRestoreKeepsThePermitOfAControllersMachine(t *testing.T) {
+	for _, isInBackup := range []bool{true, false} {
+		c := coretest.NewSharedCluster(t, 1, 1, 3)
+		linkControllers := func() {
+			c.Term.Apply(func(running *core.Core) {
+				for _, name := range []string{"other", "patched"} {
+					running.Controllers.Register(name, name+":1", &nodepb.Origin{MachineId: name})
+					running.Controllers.Connect(name, 1, feature.ListNames())
+					running.Controllers.SetHealth(name, true)
+				}
+			})
+			c.Sleep(time.Second)
+		}
+		backup := c.TakeMarkedBackup()
+		if linkControllers(); isInBackup {
+			backup = c.TakeMarkedBackup()
+		}
+		c.StartWave(coretest.NewHookPolicy(1), "patched")
+		c.WaitForPhase(coretest.HostSafe)
+		require.Len(t, c.ClaimHosts(7), 1)
+
+		c.RestoreEtcd(backup)
+		c.Sleep(5 * time.Second)
+		linkControllers()
+		c.StartWave(coretest.NewHookPolicy(1), "other")
+		c.Sleep(10 * time.Second)
+		require.Empty(t, c.ClaimHosts(8), "both controllers may reboot")
+		coretest.MustCall(c, coretest.AsQuery((*core.Core).UncordonHosts), &apiv1.UncordonHostsRequest{Names: []string{"patched"}, Force: true})
+		c.WaitUntil("the other controller is claimed", func() bool { return len(c.ClaimHosts(8)) == 1 })
+	}
 }
 
 func TestRestoreKeepsThePermitOfAHostThatRebootsBeforeItReports(t *testing.T) {
@@ -176,10 +222,42 @@ func TestRestoreKeepsThePermitOfAHostThatRebootsBeforeItReports(t *testing.T) {
 	c.Term = nil
 	c.Hosts[0].Reboot(0)
 	c.RestoreEtcd(backup)
+	requireRebootGuard(c)
+}
+
+func TestHookOfAHostThatRebootedBeforeARestoreEnds(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	backup := c.TakeSnapshot()
+	claimID := c.StartHook()
+	c.Sleep(time.Second)
+	c.Term = nil
+	c.Hosts[0].Reboot(0)
+	c.RestoreEtcd(backup)
+	requireRebootGuard(c)
+	c.EndHook(claimID, "")
+	requireRebootGuard(c)
+	c.Hosts[0].Reboot(0)
+	c.Sleep(time.Second)
+	c.UncordonHosts("host-0")
+
+	c.Term = nil
+	c.Hosts[0].Reboot(0)
+	c.RestoreEtcd(backup)
 	c.Sleep(10 * time.Second)
-	var violation error
-	if !c.GetHost("host-0").IsCordoned {
-		violation = errors.New("host-0 takes VMs, and its hook may order another reboot")
-	}
-	knownissue.ExpectFailure(t, "restore-forgets-permit-after-reboot", violation)
+	require.False(t, c.GetHost("host-0").IsCordoned, "its patch has ended")
+	require.False(t, c.GetHost("host-1").IsCordoned)
+}
+
+func TestAdoptedPermitCountsTheRebootThatFollowedItsHook(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 2, 3)
+	backup := c.TakeSnapshot()
+	c.EndHook(c.StartHook(), "")
+	c.Sleep(time.Second)
+	c.Term = nil
+	c.Hosts[0].Reboot(0)
+	c.RestoreEtcd(backup)
+	c.Sleep(10 * time.Second)
+	require.True(t, c.GetHost("host-0").IsCordoned, "no wave has checked it")
+	c.UncordonHosts("host-0")
+	c.CreateVM("vm", "host-0")
 }

@@ -77,6 +77,9 @@ type Store struct {
 // IsConnected reports whether the store has an admitted session.
 func (s *Store) IsConnected() bool { return s.session != 0 }
 
+// HasSession reports whether session is the admitted one.
+func (s *Store) HasSession(session uint64) bool { return s.session == session }
+
 // GetAbsenceTime returns since when a disconnected store has been absent.
 func (s *Store) GetAbsenceTime() time.Time { return s.absenceTime }
 
