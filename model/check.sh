@@ -13,7 +13,7 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
 # run_search EXPECTED OPTIONS... searches handoff.pml, forwarding.pml with -DFORWARDING, libvirt.pml with -DLIBVIRT,
-# savedimage.pml with -DSAVED_IMAGE, controllerstop.pml with -DCONTROLLER_STOP or storestop.pml with -DSTORE_STOP,
+# savedimage.pml with -DSAVED_IMAGE, controllerstop.pml with -DCONTROLLER_STOP, storestop.pml with -DSTORE_STOP or etcdloss.pml with -DETCD_LOSS,
 # with the preprocessor OPTIONS. EXPECTED is "verified", or a pattern for the assertion that must fail.
 run_search() {
   local expected=$1 directory result optimization=-O0 model=handoff.pml
@@ -23,6 +23,7 @@ run_search() {
   if [[ $1 == -DSAVED_IMAGE ]]; then model=savedimage.pml; fi
   if [[ $1 == -DCONTROLLER_STOP ]]; then model=controllerstop.pml; fi
   if [[ $1 == -DSTORE_STOP ]]; then model=storestop.pml; fi
+  if [[ $1 == -DETCD_LOSS ]]; then model=etcdloss.pml; fi
   if [[ $expected == verified ]]; then optimization=-O2; fi
   directory=$(mktemp -d "$work_directory/search.XXXXXX")
   cp "$model_directory"/*.pml "$directory"
@@ -50,6 +51,7 @@ safety='at_most_one_running_copy|no_rollback'
   cat <<SEARCHES
 verified -DHOST_COUNT=2 -DLAST_GRANT=4
 verified -DHOST_COUNT=3 -DLAST_GRANT=3 -DMAX_POWER_LOSSES=3
+verified -DETCD_LOSS
 $safety -DSAFETY_ONLY -DRESUME_ON_TIMEOUT
 $safety -DSAFETY_ONLY -DUNKNOWN_AS_ABORTED
 $safety -DSAFETY_ONLY -DINFER_COMMIT
@@ -100,5 +102,11 @@ has_acknowledged_writes -DSTORE_STOP -DKEEP_PEER_BOOT
 has_acknowledged_writes -DSTORE_STOP -DTRUST_RESTORED_CONTROLLER
 has_acknowledged_writes -DSTORE_STOP -DIGNORE_LOG_END
 witness_is_unreachable -DSTORE_STOP -DWITNESS_RESTART
+has_released_writes -DETCD_LOSS -DNO_SECOND_COMMIT
+has_released_writes -DETCD_LOSS -DANY_RAFT_TERM
+has_released_writes -DETCD_LOSS -DUNDATED_COMMIT
+has_released_writes -DETCD_LOSS -DANY_LOG_DISTANCE
+has_released_writes -DETCD_LOSS -DONE_STREAM
+witness_is_unreachable -DETCD_LOSS -DWITNESS_FAILOVER
 SEARCHES
 } | xargs -L 1 -P "$(nproc)" bash -c 'run_search "$@"' run_search

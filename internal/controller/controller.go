@@ -101,6 +101,7 @@ func (d *daemon) serve(ctx context.Context, listener net.Listener) error {
 	name := config.Credentials.Identity().Name
 	processOrigin := origin.New(config.MachineID, config.DataDirectory)
 	election := etcd.NewElection(client, name, config.Advertise, processOrigin, config.Logger)
+	election.IsEtcdExternal = len(config.EtcdEndpoints) > 0
 	election.NewIndex = func() etcd.Index { return core.NewIndex() }
 	nodeGateway := gateway.New(gateway.Config{
 		Transport: config.Transport, Logger: config.Logger, Address: config.Advertise, Origin: processOrigin, GetLeader: election.GetLeader,
@@ -199,7 +200,7 @@ func (d *daemon) runTerms(ctx context.Context, election *etcd.Election) error {
 		if err != nil {
 			return err
 		}
-		term.ContinuousTerms = d.continuity.ListContinuousTerms(ctx, term.Number)
+		term.ContinuousTerms = d.continuity.ListContinuousTerms(ctx, term)
 		startTime, recordCount := time.Now(), len(records)+term.Index.CountRecords()
 		current := leader.New(d.service.Name, term, records, d.member.ListNames())
 		current.ShareRevocations(config.Credentials.GetRevocations(), d.signer)

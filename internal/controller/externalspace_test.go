@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,28 +28,39 @@ func (c *cluster) tryListDisks() error {
 	return getError(client.ListDisks(c.ctx, &apiv1.ListDisksRequest{}))
 }
 
-func TestCallNamesTheRemedyForAFullExternalEtcd(t *testing.T) {
-	c := startClusterWithExternalEtcd(t, 1)
-	c.etcd.PutKey("/other-program", 1)
-	c.etcd.SetSpaceAlarm(true)
+// fillSharedEtcd exceeds the quota with another program's values of keys, and waits until a controller has noticed.
+func (c *cluster) fillSharedEtcd(keys ...string) {
+	for _, key := range keys {
+		c.etcd.PutKey(key, 1<<20)
+	}
+	c.etcd.SetQuota(4 << 20)
 	c.waitForLog(c.controllers[0], "database space exceeded")
 	c.waitForLog(c.controllers[0], "has keys of another program")
+}
+
+func TestFullSharedEtcdHasALeaderAfterItsOwnCompaction(t *testing.T) {
+	c := startClusterWithExternalEtcd(t, 1)
+	c.fillSharedEtcd(slices.Repeat([]string{"/other-program"}, 6)...)
 	c.waitUntil("a call names the remedy", func() bool {
 		err := c.tryListDisks()
 		require.Error(t, err)
 		return strings.Contains(err.Error(), "etcdctl alarm disarm")
 	})
-	c.etcd.SetSpaceAlarm(false)
-	c.createDisk("second")
-	require.Equal(t, []string{"first", "second"}, c.listDiskNames())
+	require.True(t, c.etcd.HasFullHistory(), "the other program may need its history")
+	c.etcd.Compact()
+	c.waitUntil("a controller leads", func() bool { return c.tryListDisks() == nil })
+	require.Equal(t, []string{"first"}, c.listDiskNames())
 }
 
 func TestFullExternalEtcdWithAnotherProgramsKeyHasALeader(t *testing.T) {
 	c := startClusterWithExternalEtcd(t, 1)
-	c.etcd.PutKey("/other-program", 1)
-	c.etcd.SetSpaceAlarm(true)
-	c.waitForLog(c.controllers[0], "has keys of another program")
+	c.fillSharedEtcd("/other-1", "/other-2", "/other-3", "/other-4", "/other-5")
+	c.etcd.Compact()
 	knownissue.ExpectFailure(t, "full-shared-etcd-leaves-no-leader", c.tryListDisks())
+	c.etcd.SetQuota(64 << 20)
+	c.waitUntil("a controller leads", func() bool { return c.tryListDisks() == nil })
+	c.createDisk("second")
+	require.Equal(t, []string{"first", "second"}, c.listDiskNames())
 }
 
 func TestDisksAreListedWithAFullExternalEtcd(t *testing.T) {

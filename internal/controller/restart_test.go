@@ -15,7 +15,6 @@ import (
 	"drainless/internal/controller/etcd"
 	"drainless/internal/controller/etcd/etcdtest"
 	"drainless/internal/rpc/pki"
-	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
 )
 
@@ -202,7 +201,7 @@ func TestExternalEtcdOpensTheRecordsAfterTheLossOfOneMachine(t *testing.T) {
 
 func TestExternalEtcdOpensTheRecordsAfterTheLossOfItsOwnLeader(t *testing.T) {
 	c, members := startClusterWithEtcdMembers(t)
-	leader := c.findLeader()
+	generation, leader := c.getRecords().Generation, c.findLeader()
 	// No controller takes over before the whole machine has failed.
 	followers := slices.DeleteFunc(slices.Clone(c.controllers), func(p *process) bool { return p == leader })
 	for _, p := range followers {
@@ -215,17 +214,13 @@ func TestExternalEtcdOpensTheRecordsAfterTheLossOfItsOwnLeader(t *testing.T) {
 		leaderIndex = slices.IndexFunc(members, (*etcdtest.Server).IsLeader)
 		return leaderIndex >= 0
 	})
-	var violation error
 	members[leaderIndex].Restart(func() {
 		for _, p := range followers {
 			p.signal(syscall.SIGCONT)
 		}
-		c.waitUntil("the records are open, or name the absent witness", func() bool {
-			violation = c.tryListDisks()
-			return violation == nil || strings.Contains(violation.Error(), "store-1 is absent")
-		})
+		require.Equal(t, []string{"first"}, c.listDiskNames())
+		require.Equal(t, generation, c.getRecords().Generation)
 	})
-	knownissue.ExpectFailure(t, "external-etcd-leader-loss-closes-records", violation)
 }
 
 func TestRestartOfAnExternalEtcdAtAFailoverNeedsEveryWitness(t *testing.T) {

@@ -51,7 +51,7 @@ If every other witness shares a machine with a controller, the silence of the on
 
 ## Not done
 
-`full-shared-etcd-leaves-no-leader` remains. A leader could keep its term on a full etcd with read-only comparisons, but its lists would show writes that no transaction has committed, and that the next leader may lack. A core that is built from the committed records alone has no nodes, so it would call every disk degraded. The refusal names the remedy instead.
+`full-shared-etcd-leaves-no-leader` remains if etcd's own compaction frees no space. A leader could keep its term on a full etcd with read-only comparisons, but its lists would show writes that no transaction has committed, and that the next leader may lack. A core that is built from the committed records alone has no nodes, so it would call every disk degraded. The refusal names the remedy instead.
 
 ## Regression scripts
 

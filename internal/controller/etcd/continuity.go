@@ -18,6 +18,14 @@ import (
 // An external etcd can be rolled back beneath running controllers, but only by a restart of a member, which ends every
 // stream to that member. It has lost no write since a commit if no member has restarted. It also has lost none if a
 // majority has neither restarted nor changed its Raft term: a rolled-back member does harm only through an election.
+// Even then, it has lost no confirmed write (see confirmation.go) if a majority has neither restarted nor taken a snapshot.
+
+const (
+	// maxRaftIndexDistance is below the 5,000 entries that a member must lag by before etcd replaces its state with a snapshot.
+	maxRaftIndexDistance = 1000
+	// raftIndexInterval is the number of responses of a stream between two reads of its member's Raft index.
+	raftIndexInterval = 256
+)
 
 // maxObservedTermCount bounds the controllers' terms that a stream remembers. Dropping one never opens the records.
 const maxObservedTermCount = 16
@@ -43,6 +51,8 @@ type observedCommit struct {
 	term uint64
 	// Raft's term at the commit was between these two.
 	minRaftTerm, maxRaftTerm uint64
+	// So was Raft's index. maxRaftIndex is zero except in the first commit of a term.
+	minRaftIndex, maxRaftIndex uint64
 }
 
 // StartContinuityMonitor follows the endpoints of client until ctx ends.
@@ -76,7 +86,10 @@ func (m *ContinuityMonitor) followEndpoint(ctx context.Context, endpoint string)
 	defer m.update(func() { delete(m.streams, endpoint) })
 	// baseline is from a linearizable read, so a later revision is no replay of the log that the member started with.
 	var baseline *etcdserverpb.ResponseHeader
-	for {
+	// status is the last one that was read, and minRaftIndex is from the last one that has preceded an event.
+	var status *etcdserverpb.StatusResponse
+	var minRaftIndex uint64
+	for responseCount := 0; ; responseCount++ {
 		response, err := watch.Recv()
 		if err != nil || response.Canceled {
 			return err
@@ -95,11 +108,30 @@ func (m *ContinuityMonitor) followEndpoint(ctx context.Context, endpoint string)
 		}
 		for _, event := range response.Events {
 			leadership, err := record.DecodeLeadership(event.Kv.Value)
-			if err == nil && leadership.Term != 0 && previous != nil && event.Kv.ModRevision > previous.Revision {
-				m.update(func() { stream.addCommit(observedCommit{leadership.Term, previous.RaftTerm, response.Header.RaftTerm}) })
+			if err != nil || leadership.Term == 0 || previous == nil || event.Kv.ModRevision <= previous.Revision {
+				continue
 			}
+			if status != nil && status.Header.Revision < event.Kv.ModRevision {
+				minRaftIndex = status.RaftAppliedIndex
+			}
+			commit := observedCommit{term: leadership.Term, minRaftTerm: previous.RaftTerm, maxRaftTerm: response.Header.RaftTerm, minRaftIndex: minRaftIndex}
+			if _, isKnownTerm := stream.findCommit(commit.term); !isKnownTerm {
+				commit.maxRaftIndex = readStatus(ctx, connection).GetRaftIndex()
+			}
+			m.update(func() { stream.addCommit(commit) })
+		}
+		if status == nil || responseCount%raftIndexInterval == 0 {
+			status = readStatus(ctx, connection)
 		}
 	}
+}
+
+// readStatus returns nil if the member does not answer.
+func readStatus(ctx context.Context, connection *grpc.ClientConn) *etcdserverpb.StatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	status, _ := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
+	return status
 }
 
 func (m *ContinuityMonitor) update(change func()) {
@@ -137,18 +169,19 @@ func (s *memberStream) findCommit(term uint64) (observedCommit, bool) {
 	return observedCommit{}, false
 }
 
-// ListContinuousTerms returns the terms before claimedTerm since one of whose commits etcd has lost no write. m may be nil.
-func (m *ContinuityMonitor) ListContinuousTerms(ctx context.Context, claimedTerm uint64) (terms []uint64) {
+// ListContinuousTerms returns the terms before claimed since one of whose commits etcd has lost no released write. m may be nil.
+func (m *ContinuityMonitor) ListContinuousTerms(ctx context.Context, claimed *Term) (terms []uint64) {
 	if m == nil {
 		return nil
 	}
+	claimedTerm := claimed.Number
 	// The caller renews its term only afterwards, so this must stay below takeoverDelay.
 	ctx, cancel := context.WithTimeout(ctx, 2*requestTimeout)
 	defer cancel()
 	for isComplete := false; !isComplete && ctx.Err() == nil; _ = clock.Sleep(ctx, time.Millisecond) {
 		m.update(func() {
 			streams := slices.Collect(maps.Values(m.streams))
-			terms = findContinuousTerms(streams, claimedTerm)
+			terms = findContinuousTerms(streams, claimedTerm, claimed.confirmedPredecessor)
 			isComplete = !slices.ContainsFunc(streams, func(s *memberStream) bool {
 				if len(s.commits) == 0 {
 					return false
@@ -161,7 +194,7 @@ func (m *ContinuityMonitor) ListContinuousTerms(ctx context.Context, claimedTerm
 	return terms
 }
 
-func findContinuousTerms(streams []*memberStream, claimedTerm uint64) (terms []uint64) {
+func findContinuousTerms(streams []*memberStream, claimedTerm, confirmedPredecessor uint64) (terms []uint64) {
 	voterIDs, observedTerms := map[uint64]bool{}, map[uint64]bool{}
 	for _, stream := range streams {
 		maps.Copy(voterIDs, stream.voterIDs)
@@ -170,16 +203,17 @@ func findContinuousTerms(streams []*memberStream, claimedTerm uint64) (terms []u
 		}
 	}
 	for term := range observedTerms {
-		continuousIDs, sameRaftTermIDs := map[uint64]bool{}, map[uint64]bool{}
+		continuousIDs, intactIDs := map[uint64]bool{}, map[uint64]bool{}
 		for _, stream := range streams {
 			commit, hasCommit := stream.findCommit(term)
 			if claim, hasClaim := stream.findCommit(claimedTerm); hasCommit && hasClaim && voterIDs[stream.memberID] {
-				if continuousIDs[stream.memberID] = true; commit.minRaftTerm == claim.maxRaftTerm {
-					sameRaftTermIDs[stream.memberID] = true
+				keepsConfirmedWrites := term == confirmedPredecessor && claim.maxRaftIndex != 0 && claim.maxRaftIndex <= commit.minRaftIndex+maxRaftIndexDistance
+				if continuousIDs[stream.memberID] = true; commit.minRaftTerm == claim.maxRaftTerm || keepsConfirmedWrites {
+					intactIDs[stream.memberID] = true
 				}
 			}
 		}
-		if term < claimedTerm && (len(continuousIDs) == len(voterIDs) || len(sameRaftTermIDs) > len(voterIDs)/2) {
+		if term < claimedTerm && (len(continuousIDs) == len(voterIDs) || len(intactIDs) > len(voterIDs)/2) {
 			terms = append(terms, term)
 		}
 	}

@@ -73,6 +73,8 @@ type Election struct {
 	// GetContactTime, unless nil, returns when the leader of a term last sent this controller anything
 	// outside etcd, or the zero time. Set it before WaitForTerm.
 	GetContactTime func(termNumber uint64) time.Time
+	// IsEtcdExternal makes the terms confirm their writes. Set it before WaitForTerm.
+	IsEtcdExternal bool
 	// Samples covers the keys that this controller has loaded, followed or written.
 	Samples KeySamples
 
@@ -437,6 +439,9 @@ func (e *Election) claimTerm(ctx context.Context, state *cache) (*Term, error) {
 		lineage:  witness.StartLineage(previous, number, mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64()))),
 		election: e, Number: number, Index: state.index, leaderRevision: state.leaderRevision, leaderValue: state.leaderValue,
 		formatVersion: max(state.leadership.FormatVersion, record.OldestFormatVersion),
+	}
+	if previous.GetConfirmsCommits() {
+		term.confirmedPredecessor = previous.Term
 	}
 	// A claim that has timed out may still be applied, so it is repeated like any other write.
 	err := term.Commit(ctx, nil)

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,12 +69,8 @@ func (e *Election) measureSpace(ctx context.Context) {
 func (e *Election) reclaimExternalSpace(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+len(e.client.Endpoints()))*loadTimeout)
 	defer cancel()
-	revision, err := checkSoleUser(ctx, e.client)
-	if err != nil {
-		return fmt.Errorf("the controllers leave its history and its alarms alone: %w", err)
-	}
-	if _, err := e.client.Compact(ctx, revision, clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
-		return fmt.Errorf("compact revision %d: %w", revision, err)
+	if err := e.dropHistory(ctx); err != nil {
+		return err
 	}
 	for endpoints := e.client.Endpoints(); ; endpoints = endpoints[1:] {
 		// A defragmentation blocks its member, so none starts once another controller has cleared the alarms.
@@ -86,7 +83,7 @@ func (e *Election) reclaimExternalSpace(ctx context.Context) error {
 			return nil
 		}
 		if len(endpoints) == 0 {
-			e.logger.Warn("etcd has reached its quota; its history is dropped. If this repeats, raise its --quota-backend-bytes or delete disks")
+			e.logger.Warn("etcd has reached its quota; its unused space is freed. If this repeats, raise its --quota-backend-bytes or delete disks")
 			e.measureSpace(ctx)
 			return disarmAlarms(ctx, e.client, alarms)
 		}
@@ -95,6 +92,23 @@ func (e *Election) reclaimExternalSpace(ctx context.Context) error {
 			e.logger.Warn("cannot defragment a member of etcd", "address", endpoints[0], "error", err)
 		}
 	}
+}
+
+// dropHistory leaves that of a shared etcd to its own compaction, and fails until a defragmentation would make room in it.
+func (e *Election) dropHistory(ctx context.Context) error {
+	revision, err := checkSoleUser(ctx, e.client)
+	if errors.Is(err, errShared) {
+		if status := readStatus(ctx, e.client.ActiveConnection()); status != nil && status.DbSizeInUse <= cmp.Or(status.DbSizeQuota, status.DbSize)/10*9 {
+			return nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the controllers leave its history alone, and wait until a tenth of its quota is unused: %w", err)
+	}
+	if _, err := e.client.Compact(ctx, revision, clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+		return fmt.Errorf("compact revision %d: %w", revision, err)
+	}
+	return nil
 }
 
 var errShared = errors.New("etcd has keys of another program")

@@ -54,6 +54,7 @@ type Term struct {
 	leaderValue    []byte
 	// seenRevision is that of the leader key at the Commit that returned ErrDeposed.
 	seenRevision int64
+	confirmationState
 }
 
 // Commit applies changes atomically, where the last change of a key wins, and
@@ -72,6 +73,7 @@ func (t *Term) CommitLineage(ctx context.Context, lineage *record.Lineage, chang
 	for _, change := range changes {
 		t.formatVersion = max(t.formatVersion, record.GetFormatVersion(change.Key))
 	}
+	isWrite := lineage.WriteCount != t.lineage.WriteCount
 	t.lineage = lineage
 	leadership := t.newLeadership(t.election.name)
 	response, err := repeatRequest(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
@@ -94,6 +96,9 @@ func (t *Term) CommitLineage(ctx context.Context, lineage *record.Lineage, chang
 	t.election.recordWrites(changes)
 	for _, change := range changes {
 		t.election.Samples.recordKey(change.Key, change.Value != nil)
+	}
+	if t.recordAnswer(response.Header); isWrite {
+		return t.confirmWrite(ctx)
 	}
 	return nil
 }
@@ -167,7 +172,7 @@ func (t *Term) newLeadership(name string) *record.Leadership {
 	t.sequence++
 	return &record.Leadership{
 		FormatVersion: t.formatVersion, Name: name, Address: t.election.address, OriginHash: t.election.originHash, Term: t.Number, Sequence: t.sequence,
-		Lineage: t.lineage, TakesPositionReports: true, TakesSteadySegments: true,
+		Lineage: t.lineage, TakesPositionReports: true, TakesSteadySegments: true, ConfirmsCommits: t.election.confirmsCommits(),
 	}
 }
 

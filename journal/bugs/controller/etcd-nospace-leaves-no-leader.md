@@ -10,6 +10,11 @@ That alone failed in three of five runs: `disk create` went on until live record
 
 A new cluster now refuses an etcd that has other keys (`TestNewClusterRefusesASharedEtcd`). One that has records still starts, since a refusal would end a working cluster at its upgrade.
 
-**Still open,** as `full-shared-etcd-leaves-no-leader`: an etcd that gets another program's keys later. A compaction applies to the whole key space, so no controller can free only its own history, and clearing the alarm frees nothing. `TestFullExternalEtcdWithAnotherProgramsKeyHasALeader` is expected to fail.
+**An etcd that gets another program's keys later** kept its alarm even after its own compaction had freed the space. The controllers now defragment it and clear the alarm once a tenth of its quota is unused, and still never compact it.
+With the documented `--auto-compaction-retention`, a shared etcd that history has filled so recovers without an operator.
 
-**Test.** `TestFullExternalEtcdKeepsSpaceForADeletion`, `TestDisksAreListedWithAFullExternalEtcd`, `TestCallNamesTheRemedyForAFullExternalEtcd`.
+**Still open,** as `full-shared-etcd-leaves-no-leader`: it has no such compaction, or live keys fill it. Compacting it anyway was built, and failed both tests. A compaction applies to the whole key space, so it dropped the other program's history.
+With live keys it freed nothing, and etcd raised its alarm again at the next claim. No fix exists for that case: above its quota etcd accepts only deletions, a term needs a put, and the only keys to delete are the records and the other program's.
+`TestFullExternalEtcdWithAnotherProgramsKeyHasALeader` is expected to fail.
+
+**Test.** `TestFullExternalEtcdKeepsSpaceForADeletion`, `TestDisksAreListedWithAFullExternalEtcd`, `TestFullSharedEtcdHasALeaderAfterItsOwnCompaction`.

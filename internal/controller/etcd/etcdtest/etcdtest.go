@@ -78,16 +78,6 @@ func (s *Server) Partition(peers []*Server) {
 	}
 }
 
-// SetSpaceAlarm raises or clears the alarm of a member whose database has reached its quota.
-func (s *Server) SetSpaceAlarm(isRaised bool) {
-	request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: uint64(s.etcd.Server.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE}
-	if isRaised {
-		request.Action = etcdserverpb.AlarmRequest_ACTIVATE
-	}
-	_, err := s.etcd.Server.Alarm(s.t.Context(), request)
-	require.NoError(s.t, err)
-}
-
 // PutKey writes a key with valueBytes of zeros.
 func (s *Server) PutKey(key string, valueBytes int) {
 	_, err := s.etcd.Server.Put(s.t.Context(), &etcdserverpb.PutRequest{Key: []byte(key), Value: make([]byte, valueBytes)})
@@ -99,6 +89,15 @@ func (s *Server) DeleteKey(key string) {
 	_, err := s.etcd.Server.DeleteRange(s.t.Context(), &etcdserverpb.DeleteRangeRequest{Key: []byte(key)})
 	require.NoError(s.t, err)
 }
+
+// Compact drops the history of every key, as --auto-compaction-retention does.
+func (s *Server) Compact() {
+	_, err := s.etcd.Server.Compact(s.t.Context(), &etcdserverpb.CompactionRequest{Revision: s.etcd.Server.KV().Rev(), Physical: true})
+	require.NoError(s.t, err)
+}
+
+// HasFullHistory reports whether nothing has compacted the member.
+func (s *Server) HasFullHistory() bool { return s.etcd.Server.KV().FirstRev() <= 0 }
 
 // SetQuota restarts the member with a limit on the size of its database.
 func (s *Server) SetQuota(quotaBytes int64) {
