@@ -15,6 +15,7 @@ import (
 	apiv1 "drainless/api/v1"
 	"drainless/internal/agent/network"
 	"drainless/internal/handoff"
+	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/testnetwork"
 )
 
@@ -203,6 +204,17 @@ func TestCordonedHostWithoutThePatchVouchesUnlessTheHostsInServiceReachEachOther
 	hosts[1].isUnpatched = false
 	setPeers(hosts)
 	waitForResult(false)
+}
+
+func TestHealthyPatchedHostPassesAlthoughOnlyHostsOfItsWaveWork(t *testing.T) {
+	hosts := startVerifiedSegment(t, 3)
+	patched, previousStatuses := hosts[0], hosts[0].driver.ListStatuses()
+	patched.isCordoned, hosts[1].isCordoned = true, true
+	setPeers(hosts)
+	require.NoError(t, moveToOtherSegment(hosts[2]))
+	// A check can share probes that began before the last change.
+	_ = patched.driver.CheckNetworks(t.Context(), previousStatuses)
+	knownissue.ExpectFailure(t, "broken-peers-fail-a-patched-host", patched.driver.CheckNetworks(t.Context(), previousStatuses))
 }
 
 func TestFirstCheckOfAGuestIsReportedAlsoWithoutAFault(t *testing.T) {

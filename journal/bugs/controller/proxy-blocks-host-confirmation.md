@@ -8,4 +8,7 @@
 
 An answer over UDP cannot replace that refusal: a firewall may drop it, and a frozen agent would then be confirmed down.
 
-**Test.** `TestHostWithoutItsAgentIsNotConfirmedDown` has the refusal, and the confirmation after the proxy's end.
+No rule can have both. A frozen agent's kernel accepts the connection, acknowledges the TLS hello and sends nothing else, and so does the proxy. The agent also answers no UDP query and sends no request to a store node.
+The leader so has the same inputs for a host whose guests run and for a dead one. Dropping the refusal was tried: the proxy's test then passed, and `TestFrozenHostIsNotConfirmedDown` failed.
+
+**Test.** `TestHostWithoutItsAgentIsNotConfirmedDown` has the refusal, and the confirmation after the proxy's end. `TestDeadHostBehindAProxyIsConfirmedDown` is expected to fail, as `proxy-blocks-host-confirmation`.

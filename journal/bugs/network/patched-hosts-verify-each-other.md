@@ -11,4 +11,8 @@ The agents alone cannot decide that: one host in service and two in a wrong VLAN
 
 **Cost.** Two fields. A host still fails if it reaches only hosts that may have its patch, since nothing then shows that it works.
 
+That is `broken-peers-fail-a-patched-host`, and `TestHealthyPatchedHostPassesAlthoughOnlyHostsOfItsWaveWork` is expected to fail. Letting every cordoned peer vouch while no host in service reaches another was tried.
+That test then passed, and `TestCordonedHostWithoutThePatchVouchesUnlessTheHostsInServiceReachEachOther` failed: its probes are those of two hosts that one patch has moved to a wrong VLAN. For peers with the patch no rule can tell the two apart.
+A peer that still awaits its patch could vouch, but a host's list of peers is not renewed when one of them gets its permit. That was not built.
+
 **Test.** `TestPatchedHostsThatReachOnlyEachOtherFailTheirChecks` and `TestHealthCheckWithoutAnAnswerIsNoPass`, and `TestCordonedHostWithoutThePatchVouchesUnlessTheHostsInServiceReachEachOther`.
