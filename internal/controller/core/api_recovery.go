@@ -14,12 +14,12 @@ import (
 	"drainless/internal/rpc/vdisk"
 )
 
-// newSurveyQuery answers with the result of apply, once the store nodes have described the disk.
-func newSurveyQuery[T any](c *Core, diskID uint64, apply func(*segments.Survey) (T, error)) Query[T] {
+// newSurveyQuery answers with the result of apply, once the survey of startSurvey has ended.
+func newSurveyQuery[T any](c *Core, diskID uint64, startSurvey func(uint64, func(*segments.Survey, error)), apply func(*segments.Survey) (T, error)) Query[T] {
 	var result T
 	var resultErr error
 	isReady, topic := false, Topic{DiskID: diskID}
-	c.storage.StartSurvey(diskID, func(survey *segments.Survey, err error) {
+	startSurvey(diskID, func(survey *segments.Survey, err error) {
 		if isReady = true; err != nil {
 			resultErr = apicall.NewStateError("%v", err)
 		} else {
@@ -39,7 +39,9 @@ func (c *Core) RecoverDisk(request *apiv1.RecoverDiskRequest) (query Query[*apiv
 	if err != nil {
 		return query, err
 	}
-	return newSurveyQuery(c, d.Id, func(survey *segments.Survey) (*apiv1.RecoveryPlan, error) { return c.recoverDisk(d, survey, request) }), nil
+	return newSurveyQuery(c, d.Id, c.storage.StartRecoverySurvey, func(survey *segments.Survey) (*apiv1.RecoveryPlan, error) {
+		return c.recoverDisk(d, survey, request)
+	}), nil
 }
 
 func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.RecoverDiskRequest) (*apiv1.RecoveryPlan, error) {
@@ -84,7 +86,7 @@ func (c *Core) recoverDisk(d *disk, survey *segments.Survey, request *apiv1.Reco
 
 // AdoptDisk implements the operator API.
 func (c *Core) AdoptDisk(request *apiv1.AdoptDiskRequest) (query Query[*apiv1.Disk], err error) {
-	query = newSurveyQuery(c, request.DiskId, func(survey *segments.Survey) (*apiv1.Disk, error) {
+	query = newSurveyQuery(c, request.DiskId, c.storage.StartSurvey, func(survey *segments.Survey) (*apiv1.Disk, error) {
 		_, err := c.requests.ApplyOnce(request.RequestId, func() (uint64, error) { return request.DiskId, c.adoptDisk(survey, request) })
 		return nil, err
 	})

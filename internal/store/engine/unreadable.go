@@ -82,16 +82,43 @@ func (e *Engine) logUnreadableSetsIfPossible() {
 func (e *Engine) loadDamagedSets() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for references := range slices.Chunk(slices.Clone(e.index.rewriteQueue), scanStepChunkCount) {
+	e.loadEntryPages(slices.Clone(e.index.rewriteQueue))
+	e.index.rewriteQueue = slices.DeleteFunc(e.index.rewriteQueue, func(reference chunkReference) bool { return reference.findChunk().getPageSet().isUnreadable() })
+}
+
+// CheckIndexPages reads the index pages of a segment and of its layers, so that ListUnreadableChunks has
+// their failures. Like the scrub, it waits for the disk, and its caller must hold no lock.
+func (e *Engine) CheckIndexPages(key SegmentKey) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	keys := []SegmentKey{key}
+	for _, l := range e.getSegment(key).layers {
+		keys = append(keys, l.key)
+	}
+	for _, key := range keys {
+		var references []chunkReference
+		s := e.getSegment(key)
+		for c := range s.iterateChunks(0, maxChunkCount) {
+			if c.getPageSet() != nil {
+				references = append(references, chunkReference{s, c.index})
+			}
+		}
+		e.loadEntryPages(references)
+	}
+}
+
+// loadEntryPages releases the mutex during each read, so it skips the chunks that have lost their pages meanwhile.
+func (e *Engine) loadEntryPages(references []chunkReference) {
+	for batch := range slices.Chunk(references, scanStepChunkCount) {
 		var load pageLoad
-		for _, reference := range references {
-			set := reference.findChunk().getPageSet()
-			load.addPages(reference, set, set.selectEntryPages())
+		for _, reference := range batch {
+			if set := reference.findChunk().getPageSet(); set != nil && !reference.segment.isDeleted {
+				load.addPages(reference, set, set.selectEntryPages())
+			}
 		}
 		e.loadPages(&load, e.finishInParallel)
 		load.data.Release()
 	}
-	e.index.rewriteQueue = slices.DeleteFunc(e.index.rewriteQueue, func(reference chunkReference) bool { return reference.findChunk().getPageSet().isUnreadable() })
 }
 
 // findUnreadableSet returns nil if the period has ended.

@@ -22,7 +22,8 @@ const (
 // scrubber verifies the engine's metadata and blocks in the background, and hands the
 // corrupt blocks to repair.
 type scrubber struct {
-	interval time.Duration
+	interval    time.Duration
+	indexChecks indexChecks
 
 	mutex        sync.Mutex
 	budget       byteBudget
@@ -41,6 +42,7 @@ func (c *scrubber) initialize(n *Node) {
 // TickScrub advances the scrub, and reports whether it is enabled. It waits for the disk,
 // so a node calls it on another goroutine than Tick.
 func (n *Node) TickScrub() bool {
+	n.checkIndexes()
 	c, now := &n.scrubber, n.config.Now()
 	if n.config.ScrubBytesPerSecond == 0 {
 		return false

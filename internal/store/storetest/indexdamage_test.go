@@ -2,14 +2,17 @@ package storetest_test
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"drainless/internal/rpc/nodepb"
 	"drainless/internal/store/client"
 	"drainless/internal/store/engine"
+	"drainless/internal/store/replica"
 	"drainless/internal/store/storetest"
 )
 
@@ -161,6 +164,31 @@ func TestGenerationReturnsNoOlderVersionFromBeneathAnUnreadableChunk(t *testing.
 			})
 		}
 	}
+}
+
+func TestGenerationCompletesIfOnlyThePlanReadsTheLostIndexPagesOfItsSeed(t *testing.T) {
+	f, o := newPagedFixture(t)
+	o.host.Crash()
+	f.RunFor(quietPeriod)
+	f.wipeNode(1)
+	f.wipeNode(2)
+	seed := f.Nodes[0]
+	require.True(t, seed.FileSystem.CorruptIndexPages(seed.Engine, f.disk.GetKey(0), 0))
+	require.False(t, f.hasUnreadableChunk(0))
+
+	request := &nodepb.DescribeSegments{DiskId: uint64(f.disk.ID), RequestId: 1, CheckedSegmentMask: 1}
+	seed.ApplyCommand(&nodepb.StoreCommand{Body: &nodepb.StoreCommand_Describe{Describe: request}})
+	isDescription := func(report *nodepb.SegmentReport) bool { return report.Description != nil }
+	require.False(t, slices.ContainsFunc(seed.TakeReports(), isDescription), "the pages are not read yet")
+	f.RunFor(replica.TickInterval)
+	reports := seed.TakeReports()
+	require.True(t, reports[slices.IndexFunc(reports, isDescription)].HasUnreadableChunks)
+
+	f.recoverSegment(0b001, 0, 1, 2)
+	f.waitUntil(func() bool { return f.getReport(1).IsVoting && f.getReport(2).IsVoting })
+	o = f.coldStart("b")
+	f.requireLostRange(o, 0)
+	f.requireEveryPairReads(o, engine.ChunkBlocks, 1)
 }
 
 func TestSeedReportsOnlyTheLostIndexPagesThatBlockItsGeneration(t *testing.T) {

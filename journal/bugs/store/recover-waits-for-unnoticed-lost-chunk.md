@@ -12,10 +12,14 @@ A seed gives up only the chunks that it knows to be unreadable when it joins the
 
 ## Fix
 
-A seed reports an unreadable chunk also while it copies, and forgets those that it gave up when it joined. The disk then has `is_recovery_blocked`, and the command fails and names the second recovery, whose plan lists the loss. On real processes that took 0.2 s, and the second recovery completed. The tester's script still fails, since it requires the first to succeed. The copy goes on if the pages become readable.
+The plan's survey makes each replica of a segment without a quorum read its index pages first, so the plan lists the loss, and the first recovery completes. The reads run beside the scrub, and are 1 GiB for a full segment of 256 GiB. A description waits 5 s for them at most, and they go on afterwards. What they find later changes the confirmation code.
 
-Dropping the pages unasked would lose data that the operator has not confirmed, perhaps for a transient error. Reading them for the plan would take 1 GiB per segment of 256 GiB, within a survey's 10 s.
+Pages can still fail after the confirmation, and a node of 0.4.0 reads none. A seed therefore reports an unreadable chunk also while it copies. The disk then has `is_recovery_blocked`, and the command fails and names a second recovery, whose plan lists the loss. The copy goes on if the pages become readable. That was the whole first fix, and the tester's script, which requires the first recovery to succeed, rightly kept failing.
+
+Dropping the pages unasked would lose data that the operator has not confirmed, perhaps for a transient error.
+
+**Cost.** The plan and its confirmation each take up to 5 s longer.
 
 ## Test
 
-`TestSeedReportsOnlyTheLostIndexPagesThatBlockItsGeneration` in `internal/store/storetest`, and `TestRecoveryIsBlockedByASeedThatFindsAnUnreadableChunkAfterThePlan` in `internal/controller/core/segments`.
+`TestGenerationCompletesIfOnlyThePlanReadsTheLostIndexPagesOfItsSeed` and `TestSeedReportsOnlyTheLostIndexPagesThatBlockItsGeneration` in `internal/store/storetest`. `TestPlanMakesOnlyTheSurvivorsOfALostQuorumReadTheirIndex` and `TestRecoveryIsBlockedByASeedThatFindsAnUnreadableChunkAfterThePlan` in `internal/controller/core/segments`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
@@ -148,6 +149,26 @@ func TestSegmentWithAnUnreadableChunkAndOneIntactVoterCanBeRecovered(t *testing.
 		require.Len(t, plan.Segments, damagedCount)
 	}
 	require.Contains(t, c.GetDisk("disk-0").Problem, "disk recover disk-0")
+}
+
+func TestPlanMakesOnlyTheSurvivorsOfALostQuorumReadTheirIndex(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 5)
+	c.CreateDisks(1)
+	var masks []uint64
+	session := c.Term.Sessions["store-0"]
+	receiveCommand := c.Term.Receivers[session]
+	c.Term.Receivers[session] = func(command proto.Message) {
+		if request := command.(*nodepb.StoreCommand).GetDescribe(); request != nil {
+			masks = append(masks, request.CheckedSegmentMask)
+		}
+		receiveCommand(command)
+	}
+	for _, s := range c.Stores[1:3] {
+		s.Kill()
+		c.Sleep(time.Second)
+		coretest.MustCall(c, (*core.Core).RecoverDisk, &apiv1.RecoverDiskRequest{Name: "disk-0"})
+	}
+	require.Equal(t, []uint64{0, 1}, masks)
 }
 
 func TestRecoveryIsBlockedByASeedThatFindsAnUnreadableChunkAfterThePlan(t *testing.T) {

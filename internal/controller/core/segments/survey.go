@@ -28,6 +28,8 @@ type Survey struct {
 	diskID uint64
 	// endsAtQuorum is set if the survey need not wait for the third replica.
 	endsAtQuorum bool
+	// checkedSegmentMask is as in nodepb.DescribeSegments.
+	checkedSegmentMask uint64
 	// replicas is keyed by segment index.
 	replicas map[uint32][]surveyedReplica
 	// pending has the replicas that have been reported and are not described yet. The value is false for
@@ -63,6 +65,17 @@ func (m *Manager) StartGrantSurvey(d *Disk, onDone func(*Survey, error)) {
 	m.startSurvey(&Survey{diskID: d.Id, endsAtQuorum: true, onDone: onDone})
 }
 
+// StartRecoverySurvey is StartSurvey for PlanRecovery. The replicas that may become seeds first read their index pages.
+func (m *Manager) StartRecoverySurvey(diskID uint64, onDone func(*Survey, error)) {
+	survey := &Survey{diskID: diskID, onDone: onDone}
+	for index, g := range m.disks[diskID].groups {
+		if !g.hasUsableQuorum() {
+			survey.checkedSegmentMask |= 1 << index
+		}
+	}
+	m.startSurvey(survey)
+}
+
 func (m *Manager) startSurvey(survey *Survey) (requestID uint64) {
 	survey.replicas, survey.pending = map[uint32][]surveyedReplica{}, map[replicaKey]bool{}
 	requestID = m.config.Random.Uint64()
@@ -72,7 +85,7 @@ func (m *Manager) startSurvey(survey *Survey) (requestID uint64) {
 		survey.pending[replicaKey{s.Name, index}] = isRequired
 		if !isAsked[s] {
 			isAsked[s] = true
-			m.requestDescription(s, &nodepb.DescribeSegments{DiskId: survey.diskID, RequestId: requestID})
+			m.requestDescription(s, &nodepb.DescribeSegments{DiskId: survey.diskID, RequestId: requestID, CheckedSegmentMask: survey.checkedSegmentMask})
 		}
 	})
 	m.finishSurveyIfAnswered(requestID)
