@@ -18,3 +18,13 @@ A model that had not written them tested ad7fd9cc, 1956a493, 624f3800, 00dfc4a4,
 **Changed tests.** Five of the six are as strict. The generator's final remedy resolves an unresolvable migration if its destination has ever rebooted, also before the attempt, or if it has no recorded destination and any host has. That was wider than its one seed needed. It now requires that the attempt's own destination has rebooted since its start.
 
 **Leads,** since shown and fixed: [a stop marker on a disk](../bugs/controller/accepted-copy-leaves-stop-token-valid.md), [a voter that joined after the backup](../bugs/store/restored-controller-confirms-forgetful-source.md), and [a second confirmation under a backup of 0.4.0](../bugs/controller/replaced-only-disk-runs-vm-twice.md). The search for a variables disk of 0.4.0 was not run with real guests.
+
+## The three scripts that stop in their setup
+
+A model ran a copy of each at 09da26d2, on three shared CPUs.
+
+| Script | Step that its copy needs | Result |
+|---|---|---|
+| `restore-frees-disks-of-running-vm` | The stopped VM gets another first disk, since that one cannot be detached. | Passed |
+| `restore-reverts-uefi-variables` | The upgrade from 0.3.0 passes through 0.4.0, since nodes of 0.3.0 are refused. | Passed, with the disk of variables created by this release, and by 0.4.0 |
+| `power-cut-and-confirmation-saturate-leader` | `vm start-lost --unknown` | Passed with 600 hosts: 9,004 VMs ran after 32 s. In another run with the script's 2,000 hosts, all nodes connected and no term was lost, but only 23,013 of 30,004 VMs ran after its 100 s, so it failed. |
