@@ -6,7 +6,11 @@
 
 **Cause.** The returning directory was itself rolled back, by four positions that only a host had seen. The node was admitted under its old incarnation, and copied the segment anew. The restored records then gave a cold start that host's old position. It proves the rollback, which is true, and a new incarnation ends every membership of the node, also the one that the copy had repaired.
 
-**Open.** Two fixes were rejected:
+**Fix.** A directory that returns after all of its replicas were replaced gets a new incarnation at once, before anything is copied to it. It has no vote to lose then, and no old position can name the new one. It keeps its incarnation if a configuration names it, if damaged blocks wait for it, if it reports a segment or a version that the records lack, or while restored records await the node.
+
+**Cost.** One more reconnection. The node logs that its disk was rolled back.
+
+**Still open** if the directory keeps its incarnation, mainly because it returns while another segment still has it as a voter. Its rollback then concerns that vote, so the late position must end the incarnation. With the second voter that makes two faults in one segment. The advised `disk recover` has two of the three voters as seeds, and the test shows that it loses no write. Two fixes for that were rejected:
 
 | Fix | Why not |
 |---|---|
@@ -15,4 +19,4 @@
 
 A safe fix lets a replica keep its vote across a change of the node's incarnation, which the configurations cannot express.
 
-**Test.** `TestOldPositionKeepsAVoterThatWasRebuiltSince` scripts the history without a seed, and is expected to fail. It replaces a seed that no longer showed the bug and was skipped either way.
+**Tests.** `TestReturnedDirectoryKeepsItsIncarnationOnlyWhileASegmentNeedsIt` and `TestReturnedDirectoryKeepsAVoteThatRestoredRecordsLack` have the controller's rule. `TestOldPositionKeepsAVoterThatWasRebuiltUnderANewIncarnation` scripts the history with it, and `TestOldPositionKeepsAVoterThatWasRebuiltUnderItsOldIncarnation` is expected to fail.

@@ -93,6 +93,24 @@ func lacksPosition(hello *nodepb.StoreHello, witnessed *nodepb.StorePosition) bo
 	return witnessed.BootId != 0 && len(history) > 0 && history.CheckPosition(witnessed.BootId, witnessed.LogPosition) == wire.PositionMissing
 }
 
+// isIncarnationObsolete reports whether hello has an earlier incarnation of s that no segment needs any more. Its replicas must
+// be copied in any case. Under that incarnation, a position that only a host has seen could later end the votes of those copies.
+func (m *Manager) isIncarnationObsolete(s *Store, hello *nodepb.StoreHello) bool {
+	incarnation := hello.Position.GetIncarnation()
+	if incarnation == s.Position.Incarnation || s.AwaitedIncarnation != 0 || hello.CountReports() == 0 {
+		return false
+	}
+	isNamed := func(member *record.Member) bool { return member.GetIncarnation() == incarnation }
+	for report := range hello.IterateReports() {
+		id, exists := m.findSegment(getReportedName(report))
+		if !exists || report.ConfigurationVersion >= id.getGroup().Version {
+			return false // The records may lack a configuration that names it.
+		}
+	}
+	return !slices.ContainsFunc(s.replicas, func(r *replica) bool { return isNamed(r.getMember()) }) &&
+		len(m.listMatchingGroups(func(g *group) bool { return slices.ContainsFunc(g.ReplacedVoters, isNamed) })) == 0
+}
+
 // findRefusalCause returns why the sender of hello may not act as store name, or "".
 func (m *Manager) findRefusalCause(name string, hello *nodepb.StoreHello, result admissionResult) string {
 	if owner := m.incarnations[hello.Position.GetIncarnation()]; owner != nil && owner.Name != name {

@@ -14,6 +14,7 @@ import (
 
 	apiv1 "drainless/api/v1"
 	"drainless/internal/controller/core"
+	"drainless/internal/controller/record"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/testing/knownissue"
 	"drainless/internal/testing/simhost"
@@ -93,6 +94,53 @@ func TestRebuildInPlaceIsAbandonedWhenTheDataReturns(t *testing.T) {
 	c.WaitForRedundancy()
 	require.Equal(t, expected, c.GetSegment("disk-0").Members[0].String())
 	require.Nil(t, c.GetSegment("disk-0").Learner)
+}
+
+func TestReturnedDirectoryKeepsItsIncarnationOnlyWhileASegmentNeedsIt(t *testing.T) {
+	for damagedBlockCount := range uint64(2) {
+		c := coretest.NewCluster(t, 1, 1, 3)
+		c.CreateDisks(1)
+		s := c.Stores[0]
+		image, incarnation := s.CopyImage(), s.GetIncarnation()
+		s.Wipe()
+		s.DamagedBlockCount = damagedBlockCount
+		s.Start()
+		c.WaitUntil("the learner is promoted", func() bool { return c.GetSegment("disk-0").Members[0].Incarnation == s.GetIncarnation() })
+		c.Sleep(time.Second)
+		s.Restore(image)
+		s.DamagedBlockCount = 0
+		s.Start()
+		c.Sleep(time.Minute)
+		require.Zero(t, c.GetDisk("disk-0").DegradedSegmentCount)
+		require.Equal(t, s.GetIncarnation(), c.GetSegment("disk-0").Members[0].Incarnation)
+		require.Equal(t, damagedBlockCount > 0, s.GetIncarnation() == incarnation)
+	}
+}
+
+func TestReturnedDirectoryKeepsAVoteThatRestoredRecordsLack(t *testing.T) {
+	c := coretest.NewCluster(t, 1, 1, 3)
+	c.CreateDisks(1)
+	s := c.Stores[0]
+	image, incarnation := s.CopyImage(), s.GetIncarnation()
+	s.Wipe()
+	s.DamagedBlockCount = 1
+	s.Start()
+	c.WaitUntil("the learner is promoted", func() bool { return c.GetSegment("disk-0").Members[0].Incarnation == s.GetIncarnation() })
+	c.Sleep(time.Second)
+	backup := c.EditRecords(func(value record.Record) {
+		if disk, isDisk := value.(*record.Disk); isDisk {
+			disk.Segments[0].ReplacedVoters = nil
+		}
+	})
+	s.Restore(image)
+	s.DamagedBlockCount = 0
+	s.Start()
+	c.Sleep(time.Minute)
+	c.SwitchStores(c.Stores[:1], nil)
+	c.RestoreEtcd(backup)
+	c.SwitchStores(nil, c.Stores[:1])
+	c.Sleep(time.Minute)
+	require.Equal(t, incarnation, c.GetSegment("disk-0").Members[0].Incarnation)
 }
 
 func TestRollbackIsDetectedAfterUnreportedBoots(t *testing.T) {

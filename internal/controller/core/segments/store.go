@@ -136,6 +136,10 @@ func (m *Manager) ConnectStore(name string, session uint64, hello *nodepb.StoreH
 			"store", name, "remembered", remembered.GetPosition().String(), "recovered", hello.RecoveredPosition.String())
 		m.sendAdmission(session, &nodepb.AdmitStore{IsRolledBack: true})
 		return
+	case result == admissionCurrent && remembered != nil && m.isIncarnationObsolete(s, hello):
+		m.config.Logger.Warn("a store node has returned with an earlier data directory, whose replicas were all replaced; it takes a new incarnation", "store", name)
+		m.sendAdmission(session, &nodepb.AdmitStore{IsRolledBack: true})
+		return
 	case result != admissionCurrent && s.IsConnected():
 		return
 	case result != admissionUndecided:
