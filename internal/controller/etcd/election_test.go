@@ -31,6 +31,8 @@ func newElection(client *clientv3.Client, name string) *etcd.Election {
 	return etcd.NewElection(client, name, name+":1", nil, slog.New(slog.DiscardHandler))
 }
 
+var largestBatchCount = etcd.MaxBatchChanges
+
 func TestSuccessorHasEveryCommitAndDeposesTheLeader(t *testing.T) {
 	client := dialExternalEtcd(t)
 	first, records, err := newElection(client, "first").WaitForTerm(t.Context())
@@ -39,7 +41,7 @@ func TestSuccessorHasEveryCommitAndDeposesTheLeader(t *testing.T) {
 
 	// The largest batch fits the default limits, and the last change of a key wins.
 	var changes []record.Change
-	for index := range etcd.MaxBatchChanges {
+	for index := range largestBatchCount {
 		changes = append(changes, record.Encode(&record.Host{Name: fmt.Sprint(index)}))
 	}
 	require.NoError(t, first.Commit(t.Context(), changes))
@@ -58,7 +60,7 @@ func TestSuccessorHasEveryCommitAndDeposesTheLeader(t *testing.T) {
 	second, records, err := newElection(client, "second").WaitForTerm(t.Context())
 	require.NoError(t, err)
 	require.Greater(t, second.Number, first.Number)
-	require.Len(t, records, etcd.MaxBatchChanges-1)
+	require.Len(t, records, largestBatchCount-1)
 	if count := <-committedCount; count < 20 {
 		require.Equal(t, count, records[0].(*record.Host).CpuCount)
 	} else {
@@ -69,7 +71,7 @@ func TestSuccessorHasEveryCommitAndDeposesTheLeader(t *testing.T) {
 	second.End(true)
 	_, records, err = newElection(client, "first").WaitForTerm(t.Context())
 	require.NoError(t, err)
-	require.Len(t, records, etcd.MaxBatchChanges-1)
+	require.Len(t, records, largestBatchCount-1)
 }
 
 // slowKV blocks every read of a range.
