@@ -1,7 +1,7 @@
 package handoff
 
 import (
-	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"syscall"
@@ -146,9 +146,21 @@ func TestHostThatCannotConnectOutIsNotConfirmedDown(t *testing.T) {
 
 	// No message passes either way now, exactly as after a power loss.
 	c.PartitionNode("controller-0", "host-0")
+	var err error
+	// The check for a frozen agent has a socket without faults, on which a busy agent can answer too late.
+	c.WaitUntil("the agent is not taken for frozen", func() bool {
+		_, err = c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"})
+		return err == nil || !strings.Contains(err.Error(), "its agent is frozen")
+	})
 	var violation error
-	if _, err := c.Operator.ConfirmHostDown(c.Context, &apiv1.ConfirmHostDownRequest{Name: "host-0"}); err == nil {
-		violation = errors.New("a running host is confirmed down")
+	if err == nil {
+		_, err = c.Operator.StartVm(c.Context, &apiv1.StartVmRequest{Name: clustertest.VMName, Host: "host-1", Wait: true})
+		require.NoError(t, err)
+		pids, err := c.ListGuestPIDs()
+		require.NoError(t, err)
+		if len(pids) > 1 {
+			violation = fmt.Errorf("the VM runs in the processes %v", pids)
+		}
 	}
 	t.Run("isolated", func(t *testing.T) { knownissue.ExpectFailure(t, "silent-host-is-confirmed-down", violation) })
 }

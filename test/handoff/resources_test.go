@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,4 +62,36 @@ func TestPauseOpensNoConnectionAndStartsNoProcess(t *testing.T) {
 		}
 	}
 	c.FinishAndCheck()
+}
+
+// readAgentCPUTime returns the sum of the agents' CPU clocks, which are exact unlike the ticks in /proc.
+func readAgentCPUTime(c *clustertest.LoadedFixture) (total time.Duration) {
+	const schedulerClock = 2 // The encoding is that of clock_getcpuclockid(3).
+	for _, host := range c.GetNodes(pki.RoleHost) {
+		var used unix.Timespec
+		assert.NoError(c.T, unix.ClockGettime(int32(^host.GetPID()<<3|schedulerClock), &used))
+		total += time.Duration(used.Nano())
+	}
+	return total
+}
+
+// A busy machine makes a pause longer, and adds the CPU time of the guest's requests meanwhile, so the cheapest one counts.
+// The measurement begins once the guest has stopped, and ends once it runs on the destination. That takes about 2 ms.
+func TestPauseTakesLittleCPUTime(t *testing.T) {
+	const maxMigrationCount, maxCPUTime = 20, 10 * time.Millisecond
+	c := clustertest.StartLoaded(t, cluster.Config{})
+	samples := make(chan time.Duration, 2)
+	for _, host := range c.GetNodes(pki.RoleHost) {
+		require.NoError(t, host.SubscribePhases(c.Context, []fault.Phase{fault.PhasePaused, fault.PhaseReplay},
+			func(fault.PhaseEvent) { samples <- readAgentCPUTime(c) }))
+	}
+	var cpuTimes []time.Duration
+	for len(cpuTimes) == 0 || slices.Min(cpuTimes) >= maxCPUTime {
+		require.Less(t, len(cpuTimes), maxMigrationCount, "the CPU times are %v, expected one below %s", cpuTimes, maxCPUTime)
+		c.MigrateAndWait(fmt.Sprintf("host-%d", (len(cpuTimes)+1)%2))
+		before, after := <-samples, <-samples
+		require.Greater(t, after, before)
+		cpuTimes = append(cpuTimes, after-before)
+	}
+	t.Logf("the CPU times are %v", cpuTimes)
 }
