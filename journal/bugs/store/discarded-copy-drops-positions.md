@@ -13,4 +13,4 @@ not exact, since the destination may have run. The export therefore also [waits]
 
 **Tests.** `TestPositionsOfADiscardedCopyAreKept`, `TestInexactPositionsStillRevealARollback`. The simulation's quick seeds must see such a report.
 
-**Why the tester's script no longer reaches its fault.** Its setup restarts one store node without a controller while a second is down, and then waits for writes. Since e5a5bb6 a restarted replica answers no host until the controller or both peers have checked its boot, so those writes wait, correctly: the host logs `restarted, and must first be checked by a controller or by both peers`. Either check would make a witness of the boot that the script later rolls back, so no added step restores the setup. The two tests above cover the fault.
+**The tester's script no longer reaches its fault unchanged.** Its setup restarts one store node without a controller while a second is down, and then waits for writes. Since e5a5bb6 a restarted replica answers no host until the controller or both peers have checked its boot, so those writes wait, correctly: the host logs `restarted, and must first be checked by a controller or by both peers`. A copy of the script reaches the fault again. It freezes the running node for its snapshot, cuts only that node's link to the controller, and keeps a fourth node as the controller's witness. On 1396873, 163 of 231 blocks are then stale, and now none of 224.
