@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	apiv1 "drainless/api/v1"
@@ -46,7 +47,12 @@ var (
 
 // TestMain runs the tests in a new network namespace, with no capability but CAP_NET_ADMIN.
 func TestMain(m *testing.M) {
-	if testnetwork.IsIsolated() || os.Geteuid() != 0 {
+	if testnetwork.IsIsolated() {
+		exitCode := m.Run()
+		deleteBridges()
+		os.Exit(exitCode)
+	}
+	if os.Geteuid() != 0 {
 		os.Exit(m.Run())
 	}
 	command := exec.Command("setpriv", append([]string{"--bounding-set=-all,+net_admin", "--inh-caps=-all"}, os.Args...)...)
@@ -56,6 +62,20 @@ func TestMain(m *testing.M) {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+// deleteBridges releases the machine's RTNL lock after each bridge. The end of the namespace would hold
+// it for all of them, with an RCU barrier each, and meanwhile no other test could start a VMM.
+func deleteBridges() {
+	links, _ := netlink.LinkList() // Whatever remains after an error ends with the namespace.
+	var deletions errgroup.Group
+	deletions.SetLimit(4) // Each also waits for a barrier without the lock.
+	for _, link := range links {
+		if _, isBridge := link.(*netlink.Bridge); isBridge {
+			deletions.Go(func() error { return netlink.LinkDel(link) })
+		}
+	}
+	_ = deletions.Wait()
 }
 
 // port is the process's end of a tap.
