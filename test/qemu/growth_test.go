@@ -39,7 +39,8 @@ func TestLinuxSeesItsDiskGrow(t *testing.T) {
 		require.NoError(t, <-result)
 		v.waitForDiskMiB("vdb", 2048)
 
-		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond}) // The later steps have pending requests.
+		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond})
+		v.waitForPendingRequests(1)
 		require.NoError(t, v.GetNode(v.getVM().Host).Replace(v.getContext()))
 		v.runCommand("disk", "resize", "linux-1", "--size=4TiB")
 		v.waitForDiskMiB("vdb", 4<<20)

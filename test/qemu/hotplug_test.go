@@ -53,7 +53,8 @@ func TestLinuxGetsAndLosesADiskWhileItRuns(t *testing.T) {
 		v.runCommand("vm", "detach", v.name, "data")
 		v.waitForDiskCount(2)
 		v.requireRefusal("run `vm migrate linux` once", "vm", "attach", v.name, "data")
-		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond}) // The later steps have pending requests.
+		c.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond})
+		v.waitForPendingRequests(1)
 		v.migrate()
 		v.runCommand("vm", "attach", v.name, "data")
 		v.waitForDiskCount(3)

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "drainless/api/v1"
+	"drainless/internal/testing/fault"
 )
 
 const (
@@ -188,12 +189,16 @@ func (v *testVM) requireCompleted(id uint64) *apiv1.AttemptMetrics {
 	return migration.Result.Metrics
 }
 
-// startFio returns once the job has completed a write. Each job covers jobMiB per pass.
+// startFio returns once the job has had pending requests, and has then completed a write on a store
+// without added latency. Each job covers jobMiB per pass.
 func (v *testVM) startFio(jobMiB int) {
 	const countWrites = "awk '{ print $5 }' /sys/block/vdb/stat"
-	previousCount := v.readNumber(countWrites)
+	// On a fast store, every request completes before the only vCPU can count it.
+	v.setStorageLatency(fault.StorageLatency{Latency: 50 * time.Millisecond})
 	v.run("workload start-fio %d %d", v.vcpuCount, jobMiB)
-	// On a fast store, a sample of the pending requests can always be zero.
+	v.waitForPendingRequests(1)
+	v.setStorageLatency(fault.StorageLatency{})
+	previousCount := v.readNumber(countWrites)
 	waitUntil(v.t, "fio has completed a write", func() bool {
 		v.readConsole()
 		return v.readNumber(countWrites) > previousCount
