@@ -26,6 +26,6 @@ Drains set the downtime limit. The agent leaves that of an operator's own migrat
 | An agent's death in a brief stop leaves the guest stopped. | [Sending both commands at once was run](../bugs/qemu/brief-stops-are-unreported.md), and does not prevent it. |
 | A UEFI guest that 0.3.0 booted keeps its variables in a file until it moves or reboots. | `vm show` now says so. It was thought that a running QEMU cannot change the flash's back end. It can: on plain QEMU 10.0 and 11.1, `blockdev-mirror` moved the flash to an NBD export, which then got all writes, and a confined guest of 0.3.0 connected to such a socket. That was not built into the agent. The controller would have to give a running owner the disk, and each adoption would have to finish a mirror, all for guests that have not moved during two upgrades. `vm migrate` has the same effect. |
 | A runtime directory that is restored under running guests can resume a released source. | Asking the replicas for a later fence proves nothing, since that fence follows the destination's first step. It stays unsupported. |
-| A throttled guest was once silent for 341 ms. | Not traced. Other tests shared its CPUs, and [three runs on a quieter machine](../measurements/acceptance-runs.md) had at most 152 ms. |
+| A throttled guest was once silent for 341 ms. | [Traced in 11 runs](../measurements/silence-of-a-throttled-guest.md). The long silences are the handoff and the emulator's start on the destination, not the throttle. |
 | QEMU 10.0 aborted one TCG boot, and hung in another. | [551 boots of plain QEMU](../bugs/qemu/tcg-boot-aborts-on-10-0.md) repeated neither, and TCG is refused by default. |
 | A pre-copy of two vCPUs under KVM took 8 minutes. | That was on an emulated host with one CPU and a deadline of 60 ms. With a long deadline, [all 30 migrations of a later run](kvm-test-hosts.md) completed. Hardware with KVM was not available. |
