@@ -83,13 +83,18 @@ func TestMirrorOfOneLargeBurstEqualsTheTap(t *testing.T) {
 	}
 	senders.Wait()
 	source.uplink.send(clientAddress, guestAddress, lastPayload)
-	var payloads []string
-	for len(payloads) == 0 || payloads[len(payloads)-1] != lastPayload {
-		payloads = append(payloads, source.guest.receivePayloads(1)...)
+	receiveUntilLast := func(guest port) (payloads []string) {
+		for len(payloads) == 0 || payloads[len(payloads)-1] != lastPayload {
+			payloads = append(payloads, guest.receivePayloads(1)...)
+		}
+		return payloads
 	}
+	// The forwarder notices the stop asynchronously, and until then takes a read of the source's tap for the guest's.
+	forwarded := receiveUntilLast(destination.guest)
+	payloads := receiveUntilLast(source.guest)
 	t.Logf("the tap has %d of %d frames", len(payloads)-1, senderCount*framesPerSender)
 	require.Greater(t, len(payloads), 1000, "Linux admits at least net.core.qdisc_max_burst frames")
-	destination.guest.requireReceived(payloads...)
+	require.Equal(t, payloads, forwarded)
 }
 
 func TestRollbackKeepsTheQueueAndRepeatsWhatTheVMMMayHaveDiscarded(t *testing.T) {
