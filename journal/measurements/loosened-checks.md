@@ -53,6 +53,22 @@ A reader (a model) that wrote none of these changes compared each with its prede
 or the controller was down, which the guarantees did not name. With the command only while no guest ran that had ever held the disk, 5 of 1,500 stalled, as after a handoff whose destination did not hold it yet.
 With the command only while the current epoch was not held, 8 of 5,000 did, all after a cold start. The one that was read had not finished its recovery. The others were not traced, so only the first boot is asserted. That passed 3,000 further seeds.
 
+### What that reading left open
+
+A further reader (a model) made these changes.
+
+| Check | Now |
+|---|---|
+| The pause's CPU time | `TestPauseTakesLittleCPUTime` reads both agents' CPU clocks, from the guest's stop until it runs again. One of up to 20 pauses must take under 10 ms. Most take 2 to 4 ms on busy cores. It fails with 20 ms of work added to the pause. It omits the stop itself, which has no hook before it: a window from pre-copy on took 31 to 50 ms. |
+| The damage test's accounting beside unreadable chunks | Restored. The masks in memory give such a chunk's page count, so only the owners of its pages are not checked. 21 logs of 400 seeds have such chunks, one of them among the default seeds. |
+| The read-back of the large disk | Restored. The test reads the blocks that the guest's history names, 41,556 in a run of 3 s on 64 GiB, and none may have an overwritten write. |
+| The script `discarded-copy-drops-positions` | It [reaches its fault again](../bugs/store/discarded-copy-drops-positions.md). |
+| The stop mark's test (593e2eba) | Nothing writes a mark, but the logs of 0.3.0 have them. `TestStoredStopMarkIsKeptAndRefusesEarlierGrants` has the former assertions, on one replica. |
+| The isolated host's expected failure | It counts the VM's processes again. A refusal because a busy agent looks frozen is repeated, since it would end the expected failure by chance. |
+| `startFio` | It again requires pending requests, behind 50 ms of latency, and then a completed write on the fast store. The tests of growth and hot-plug also require pending requests in their slow parts. |
+| `qdisc_max_burst` | **Not shown.** The setting is from the development of Linux 6.19, where it drops what exceeds 1,000 frames behind a locked qdisc, as 3913104f says. On 6.18 the tap got every frame of 60 bursts on busy cores. |
+| CI's short forms | **Nothing runs the long forms on a schedule,** since the project has only the one CI job. |
+
 ## Test names that are gone since e5a5bb6
 
 At 7c01e372, 86 of the release's test names no longer exist. A reader (a model) that moved none of them traced each to the commit that removed it, and compared it with its successor.
