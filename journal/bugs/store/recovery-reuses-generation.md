@@ -55,3 +55,4 @@ Only an operator could choose, with a command that does not exist.
 | A flag with which a token replaces every later time | Built, and replaced by the list of times: a delayed command could discard a real successor that the node had from a peer. |
 
 **Tests.** `TestSecondRecoveryOnAControllerWhoseClockIsBehindOutlastsTheFirst` (12 histories) and `TestNodeOfAnAbandonedRecoveryJoinsTheLaterOneEmpty`. `TestSecondRecoveryOnAControllerWhoseClockIsBehindOutlastsAThirdRestore` is expected to fail.
+On real processes, with a controller whose times run backward, the second recovery kept its running guest in 2 of 2 runs.
