@@ -36,7 +36,24 @@ Real processes in network namespaces on 8 busy vCPUs, one run each. Two resident
 | 4 | 1 of 256 MiB | Not run | 0 | 10 |
 | 1 | 4 of 256 MiB | Not run | 0 | 9 |
 
+## More than 16 sources
+
+A share was at least 32 KiB, or two pieces, so beyond 16 sources the queue grew again. A smaller window is now kept on average: a source integrates its excess over time, and waits until it has repaid that, for at most 100 ms.
+Smaller pieces would only have moved the limit, and were not built. Windows of 32 KiB or more work as before.
+
+With 64 simulated sources at 1 Gbit/s (`TestSourcesOfOneDestinationBuildNoLongQueue`), the longest wait fell from 45 to 8 ms.
+On real processes, 48 hosts each sent a guest of 32 MiB to one whose residents made 500 reads a second. All shared 5 vCPUs:
+
+| The machine's load average | Build | Residents' requests over 200 ms | Their mean, ms | Packets dropped by the link | MiB/s |
+|---|---|---|---|---|---|
+| About 75 | Before | 1,431 of 7,756 | 123 | 3,683 | 113 |
+| | After | 0 of 7,788 | 6 | 27 | 109 |
+| About 250, with other tests on those vCPUs | Before | 1,724 of 8,805 | 144 | 641 | 98 |
+| | After | 2,980 of 10,568 | 284 | 27 | 83 |
+
+In the second pair neither build filled the link, so the requests probably waited for a CPU.
+
 ## What is left
 
-- A share is at least 32 KiB, so beyond 16 sources the queue grows again, by 0.4 ms per source at 1 Gbit/s. A drain opens 16 attempts by default, and a wave 4 per destination.
+- A share is at least 2 KiB, so the queue grows again beyond 256 sources. A drain opens 16 attempts by default, and a wave 4 per destination.
 - The queue is 6 to 8 ms at 1 Gbit/s, as with one source. A switch with smaller buffers still drops packets.

@@ -16,8 +16,12 @@ const (
 	piecesPerWindow = 4
 	// maxSharedJitter is low, because the sources' own pieces cause most of it.
 	maxSharedJitter = time.Millisecond
-	// maxSourceCount sources each keep a window of two pieces.
-	maxSourceCount = minWindowBytes / (2 * minPieceBytes)
+	// A window below minExactWindowBytes, which more than 16 sources have, is kept on average over time.
+	minExactWindowBytes = 2 * minPieceBytes
+	// maxRepaymentTime bounds the wait that this adds to a piece.
+	maxRepaymentTime = 100 * time.Millisecond
+	// maxSourceCount sources each keep an eighth of a piece in flight.
+	maxSourceCount = 8 * minWindowBytes / minPieceBytes
 	// drainTime exceeds the queue that all windows together build.
 	drainTime = 15 * time.Millisecond
 	// A destination is forgotten after destinationIdleTime.
@@ -32,10 +36,24 @@ type destination struct {
 	// minRoundTrip is the lowest of all connections. One that was opened behind a queue would take that for distance.
 	minRoundTrip time.Duration
 	drainEndTime time.Time
+	// excessByteSeconds is the integral of usedBytes over sizeBytes up to excessTime. It is repaid before the next write.
+	excessByteSeconds float64
+	excessTime        time.Time
 }
 
 func (d *destination) admitsWrite(now time.Time) bool {
-	return d == nil || !d.isShared || d.hasRoom() && !now.Before(d.drainEndTime)
+	if d == nil || !d.isShared {
+		return true
+	}
+	d.updateExcess(now)
+	return d.hasRoom() && d.excessByteSeconds == 0 && !now.Before(d.drainEndTime)
+}
+
+func (d *destination) updateExcess(now time.Time) {
+	excess := d.excessByteSeconds + float64(d.usedBytes-d.sizeBytes)*now.Sub(d.excessTime).Seconds()
+	if d.excessByteSeconds, d.excessTime = 0, now; d.sizeBytes < minExactWindowBytes {
+		d.excessByteSeconds = min(max(0, excess), float64(d.sizeBytes)*maxRepaymentTime.Seconds())
+	}
 }
 
 // recordDelivery returns status with the round trip of the empty link.

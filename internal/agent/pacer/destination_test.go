@@ -13,10 +13,14 @@ import (
 
 // Each source has a pacer of its own, and link is the destination's. The later ones open their connections behind its queue.
 func TestSourcesOfOneDestinationBuildNoLongQueue(t *testing.T) {
-	for _, sourceCount := range []int{2, 4, 16} {
-		for _, bytesPerSecond := range []float64{gigabitRate, 4 * gigabitRate} {
+	const joinInterval = 50 * time.Millisecond
+	for bytesPerSecond, sourceCounts := range map[float64][]int{gigabitRate: {2, 4, 16, 64}, 4 * gigabitRate: {2, 4, 16}} {
+		for _, sourceCount := range sourceCounts {
 			t.Run(fmt.Sprintf("%d sources at %g", sourceCount, bytesPerSecond), func(t *testing.T) {
-				simulate(t, func(t *testing.T, ctx context.Context, _ *Pacer) {
+				simulate(t, func(t *testing.T, _ context.Context, _ *Pacer) {
+					duration := max(simulatedTime, time.Duration(sourceCount)*2*joinInterval)
+					ctx, cancel := context.WithTimeout(t.Context(), duration)
+					defer cancel()
 					link := &simulatedLink{bytesPerSecond: bytesPerSecond, roundTrip: 100 * time.Microsecond, isQueueInRoundTrip: true}
 					var flows []*Flow
 					var group sync.WaitGroup
@@ -28,12 +32,12 @@ func TestSourcesOfOneDestinationBuildNoLongQueue(t *testing.T) {
 							other.SetSourceCount("destination", len(flows), other != flow)
 						}
 						group.Go(func() { sentBytes.Add(int64(link.sendChunks(ctx, flow))) })
-						time.Sleep(50 * time.Millisecond)
+						time.Sleep(joinInterval)
 					}
 					maxDelay := link.sendDiskRequests(ctx, 0.1)
 					group.Wait()
 					require.Less(t, maxDelay, 12*time.Millisecond)
-					require.Greater(t, float64(sentBytes.Load())/simulatedTime.Seconds(), 0.8*bytesPerSecond)
+					require.Greater(t, float64(sentBytes.Load())/duration.Seconds(), 0.8*bytesPerSecond)
 				})
 			})
 		}
