@@ -22,4 +22,8 @@ The budget was not run alone. An equal division of 3 MiB among the busy disks wa
 
 **Cost.** With several busy disks on one link, more of their requests are bulk. A single one keeps its 1 MiB.
 
+**Open: `busy-disks-block-lagging-node`.** A write leaves the pool once two nodes have answered it, so nothing bounds what the third has unanswered. In the test, 16 disks put 11.5 MiB on that node's primary connection, which it stops reading at 4 MiB.
+The host's quiet disks then depend on both other nodes, while those of other hosts can use any two. That would explain the 5%, but it is not proven to be their cause.
+`TestBusyDisksDoNotFillThePrimaryConnectionOfALaggingNode` is expected to fail.
+
 **Tests.** `TestBusyDisksDoNotFillThePrimaryConnectionAheadOfAQuietDisk`, `TestStoppedSessionsLeaveTheSparsePoolToOthers` and `TestConnectionThatStaysBlockedGetsFewRepetitions` in `internal/store/client`.
