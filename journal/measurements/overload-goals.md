@@ -6,7 +6,7 @@
 | No overload outlasts its cause by 10 s | Met in the simulated cases, since [the fixes for links at 80%](../bugs/store/busy-links-recover-late.md) | |
 | No term ends at 40,000 hosts | Met for a backup, a rolling restart of one build, and the first two minutes with a third of the store nodes dead. **Not shown for a power cut.** | [The runs](fleet-outages.md) |
 | The wave's own share on separate machines | At most 0.02% of the requests, and a pause p99 of 44 to 53 ms | [The slowest machine, and the kernel](wave-share.md) |
-| Pre-copy keeps a share beside a bulk writer | Missed | [Not traced](../bugs/agent/bulk-writer-starves-precopy.md) |
+| Pre-copy keeps a share beside a bulk writer | Met while the writer has the CPU time to fill the link without a break | [The trace](../bugs/agent/bulk-writer-starves-precopy.md) |
 | `slow-tail` keeps its figures | Missed: 5.4% of its requests take over 200 ms, not 3.4% | [The budget of extra reads](../decisions/overload-recovery.md) |
 | 40 ms of CPU time before a pause, and `storm-mixed` in 15 s | Missed: about 60 ms, and 41 to 47 s. `storm-full` was not run. | [One machine launches about 110 VMMs a second, and the load takes 29 of 32 cores](../decisions/handoff-cpu-time.md). |
 | Unsynchronized `storm-large-disks` has no request over 200 ms | Met in three runs on 32 cores | |

@@ -2,7 +2,7 @@
 
 A model that had not written the fixes tested them on real processes, with 4 CPUs of a busy machine.
 
-**Found.** [recover-crawls-through-trimmed-chunks](../bugs/store/recover-crawls-through-trimmed-chunks.md), fixed, and [two-slow-nodes-keep-getting-reads](../bugs/store/two-slow-nodes-keep-getting-reads.md), open.
+**Found.** [recover-crawls-through-trimmed-chunks](../bugs/store/recover-crawls-through-trimmed-chunks.md), fixed, and [two-slow-nodes-keep-getting-reads](../bugs/store/two-slow-nodes-keep-getting-reads.md), fixed later.
 
 **Held.** No lost or wrong block in any of these:
 - Reboots with up to tens of thousands of discards behind a write that waits on a full store, while store nodes were killed, frozen and cut off. One run had only new nodes, one a store node of 0.4.0, and one a host of 0.4.0.

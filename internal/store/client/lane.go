@@ -35,8 +35,8 @@ type lane struct {
 	deficitBytes [priorityCount]int
 	// avoidUntil is the time until which reads prefer another node's payload.
 	avoidUntil time.Duration
-	// payloadLatency is a moving average of the node's replies with a read's payload, and zero before the first.
-	payloadLatency time.Duration
+	// payloadLatency is a moving average of the node's replies with a read's payload, and lastPayloadLatency its latest sample. Both start at zero.
+	payloadLatency, lastPayloadLatency time.Duration
 	// disconnectTime is when the link last went down.
 	disconnectTime   time.Duration
 	echo             echoState

@@ -64,7 +64,7 @@ func (e *latencyEstimate) getOverdueAge() time.Duration {
 }
 
 func (l *lane) recordPayloadLatency(latency time.Duration) {
-	l.payloadLatency = moveToward(cmp.Or(l.payloadLatency, latency), latency)
+	l.payloadLatency, l.lastPayloadLatency = moveToward(cmp.Or(l.payloadLatency, latency), latency), latency
 }
 
 // getOverdueTime also compares op with the second fastest member of its segment. The disk's other reads
@@ -76,4 +76,19 @@ func (s *session) getOverdueTime(op *operation) time.Duration {
 		lowest, secondLowest = min(lowest, limit), min(secondLowest, max(lowest, limit))
 	}
 	return op.sendTime + min(s.latency.getOverdueAge(), max(maxHedgeDelay, secondLowest))
+}
+
+// findFarSlowerSlots returns the members whose payloads take at least slowReadLatency, if a usable one sends them within minHedgeDelay.
+// That one has no queue. Any slower one may only have a shorter backlog, and would be overloaded by the others' reads.
+func (s *session) findFarSlowerSlots(seg *segment) slotSet {
+	slowSlots := seg.selectSlots(func(m *member) bool { return min(m.lane.payloadLatency, m.lane.lastPayloadLatency) >= slowReadLatency })
+	if slowSlots == 0 {
+		return 0
+	}
+	for slot := range (seg.dataSlots &^ s.findSilentSlots(seg, s.now)).iterate {
+		if l := seg.members[slot].lane; l.avoidUntil <= s.now && l.payloadLatency > 0 && max(l.payloadLatency, l.lastPayloadLatency) < minHedgeDelay {
+			return slowSlots
+		}
+	}
+	return 0
 }

@@ -32,8 +32,13 @@ func (s *session) startRead(op *operation) {
 	op.kind = wire.KindRead
 	slots, preferredCount := s.rankMembers(op)
 	op.dataRequested.add(slots[0])
+	farSlowerSlots := s.findFarSlowerSlots(op.segment)
+	if farSlowerSlots.has(slots[0]) && !op.segment.isQuorum(op.segment.dataSlots&^farSlowerSlots) {
+		// This payload shows whether the member has recovered. A single slow one is left to avoidMembers.
+		op.segment.members[slots[0]].lane.avoidUntil = s.now + avoidDuration
+	}
 	switch {
-	case s.permitRedundantRead(op):
+	case farSlowerSlots == 0 && s.permitRedundantRead(op):
 		op.isRedundant, op.dataRequested = true, op.segment.dataSlots
 		s.redundantBlocks += op.blockCount
 	case s.latency.readMean > 0:

@@ -1,7 +1,6 @@
 package storetest_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/storetest"
-	"drainless/internal/testing/knownissue"
 )
 
 // Each slow link has a tenth of the rate that the reads need, and the third link has no limit.
@@ -48,9 +46,5 @@ func TestReadsTakeTheirPayloadsFromTheOnlyFastLink(t *testing.T) {
 		f.RunFor(readInterval)
 	}
 	slices.Sort(latencies)
-	var violation error
-	if latency := latencies[len(latencies)*9/10]; latency > 10*payloadDuration {
-		violation = fmt.Errorf("the 90th percentile of the latency is %s, expected at most %s", latency, 10*payloadDuration)
-	}
-	knownissue.ExpectFailure(t, "two-slow-nodes-keep-getting-reads", violation)
+	require.LessOrEqual(t, latencies[len(latencies)*9/10], 10*payloadDuration, "the 90th percentile of the latency")
 }
