@@ -19,7 +19,9 @@ const (
 	// orderedHook is the root qdisc, 1:0. Its filters run under the lock of its queue, so they
 	// see frames in the tap's order. On the egress hook, two CPUs can overtake each other.
 	orderedHook = 1 << 16
-	allOffloads = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6 | unix.TUN_F_TSO_ECN
+	// filterQdiscHandle is that of clsact and of ingress, of which a link can have one.
+	filterQdiscHandle = 0xffff << 16
+	allOffloads       = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6 | unix.TUN_F_TSO_ECN
 )
 
 // mirror is the agent's access to a tap whose descriptor only the VMM has. It is a
@@ -66,8 +68,9 @@ func (m *mirror) addFilters(priority uint16, offloads int, hooks []uint32) error
 	action := netlink.NewMirredAction(m.link.Attrs().Index)
 	action.MirredAction, action.Action = netlink.TCA_EGRESS_MIRROR, netlink.TC_ACT_UNSPEC
 	for _, hook := range hooks {
-		if hook == orderedHook && !hasOrderedHook(m.guestLink) {
-			hook = netlink.HANDLE_MIN_EGRESS
+		hook, err := selectHook(m.guestLink, hook)
+		if err != nil {
+			return err
 		}
 		filter := newFilter(m.guestLink, hook, priority, action)
 		_ = netlink.FilterDel(filter) // Only a crashed agent leaves one.
@@ -79,18 +82,39 @@ func (m *mirror) addFilters(priority uint16, offloads int, hooks []uint32) error
 	return nil
 }
 
-// hasOrderedHook is false if the operator has given link another root qdisc, such as a rate limit.
+// selectHook substitutes the egress hook and orderedHook for each other. The operator's rate limits can displace either:
+// another root qdisc, or the qdisc ingress, which would apply an egress filter to the guest's own frames.
+func selectHook(link netlink.Link, hook uint32) (uint32, error) {
+	switch {
+	case hook == netlink.HANDLE_MIN_INGRESS, hook == orderedHook && hasOrderedHook(link):
+		return hook, nil
+	case !hasIngressQdisc(link):
+		return netlink.HANDLE_MIN_EGRESS, nil
+	case hasOrderedHook(link):
+		return orderedHook, nil
+	}
+	return 0, errors.New("the tap has the qdisc ingress, and another root qdisc than htb 1:; use clsact instead of ingress")
+}
+
 func hasOrderedHook(link netlink.Link) bool {
-	qdiscs, _ := netlink.QdiscList(link) // The egress hook always exists.
+	return hasQdisc(link, "htb", netlink.HANDLE_ROOT, orderedHook)
+}
+
+func hasIngressQdisc(link netlink.Link) bool {
+	return hasQdisc(link, "ingress", netlink.HANDLE_INGRESS, filterQdiscHandle)
+}
+
+func hasQdisc(link netlink.Link, kind string, parent, handle uint32) bool {
+	qdiscs, _ := netlink.QdiscList(link) // The caller then assumes clsact.
 	return slices.ContainsFunc(qdiscs, func(qdisc netlink.Qdisc) bool {
-		return qdisc.Type() == "htb" && qdisc.Attrs().Handle == orderedHook && qdisc.Attrs().Parent == netlink.HANDLE_ROOT
+		return qdisc.Type() == kind && qdisc.Attrs().Handle == handle && qdisc.Attrs().Parent == parent
 	})
 }
 
 // addFilterHooks changes nothing if link has them.
 func addFilterHooks(link netlink.Link) error {
 	err := netlink.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
-		LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0),
+		LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_CLSACT, Handle: filterQdiscHandle,
 	}})
 	if err != nil {
 		return fmt.Errorf("add the clsact qdisc, which needs the kernel module sch_ingress: %w", err)
@@ -99,13 +123,16 @@ func addFilterHooks(link netlink.Link) error {
 }
 
 // addGuestHooks is addFilterHooks with orderedHook. HTB without a class is a plain queue,
-// and a root qdisc of the operator's stays.
+// and a root or ingress qdisc of the operator's stays.
 func addGuestHooks(link netlink.Link) error {
 	err := netlink.QdiscAdd(netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT, Handle: orderedHook}))
 	if err != nil && !errors.Is(err, unix.EEXIST) {
 		return fmt.Errorf("add the HTB qdisc, which needs the kernel module sch_htb: %w", err)
 	}
-	return addFilterHooks(link)
+	if err := addFilterHooks(link); err != nil && !hasIngressQdisc(link) {
+		return err
+	}
+	return nil
 }
 
 // newFilter returns a filter that matches every frame.
