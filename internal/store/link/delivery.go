@@ -17,7 +17,7 @@ type deliveryTracker struct {
 	// acknowledgedBytes is the socket's count at sampleTime.
 	acknowledgedBytes uint64
 	sampleTime        time.Duration
-	// isStalled is set if that sample had unacknowledged data, and no acknowledgement since the previous one.
+	// isStalled is set if that sample had undelivered data, and no acknowledgement since the previous one.
 	isStalled bool
 }
 
@@ -34,8 +34,10 @@ func (d *deliveryTracker) extendSilence(socket transport.Conn, receiveSilence ti
 	if err != nil {
 		return now - d.deliveryTime // The connection has ended.
 	}
-	d.isStalled = info.Unacked > 0 && info.Bytes_acked == d.acknowledgedBytes
-	if info.Unacked == 0 {
+	// Data that the node's own firewall or routes refuse stays unsent, although each attempt renews Last_data_sent.
+	hasUndeliveredData := info.Unacked > 0 || info.Notsent_bytes > 0
+	d.isStalled = hasUndeliveredData && info.Bytes_acked == d.acknowledgedBytes
+	if !hasUndeliveredData {
 		d.deliveryTime = now - time.Duration(info.Last_data_sent)*time.Millisecond
 	} else if info.Bytes_acked > d.acknowledgedBytes {
 		d.deliveryTime = max(d.deliveryTime, d.sampleTime)

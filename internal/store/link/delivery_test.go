@@ -67,3 +67,27 @@ func TestSilenceLastsWhileOnlyTheHostsPacketsArrive(t *testing.T) {
 	conn.Close()
 	require.GreaterOrEqual(t, conn.GetSilence(), 5*tickInterval, "the end of the connection is no evidence")
 }
+
+// recordedSocket returns info as the kernel's statistics.
+type recordedSocket struct {
+	transport.Conn
+	info unix.TCPInfo
+}
+
+func (s recordedSocket) ReadTCPInfo() (*unix.TCPInfo, error) { return &s.info, nil }
+
+func TestUnsentDataIsNoDelivery(t *testing.T) {
+	var tracker deliveryTracker
+	const idleDuration = 3 * time.Second
+	idle := unix.TCPInfo{Bytes_acked: 1000, Last_data_sent: uint32(idleDuration.Milliseconds())}
+	require.Equal(t, idleDuration, tracker.extendSilence(recordedSocket{info: idle}, 0))
+
+	// Linux reports this while the node's own firewall drops the segment.
+	refused := unix.TCPInfo{Bytes_acked: idle.Bytes_acked, Notsent_bytes: 80}
+	require.GreaterOrEqual(t, tracker.extendSilence(recordedSocket{info: refused}, 0), idleDuration)
+	require.True(t, tracker.isStalled)
+
+	delivered := unix.TCPInfo{Bytes_acked: idle.Bytes_acked + uint64(refused.Notsent_bytes)}
+	require.Zero(t, tracker.extendSilence(recordedSocket{info: delivered}, 0))
+	require.False(t, tracker.isStalled)
+}

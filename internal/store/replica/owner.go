@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"drainless/internal/platform/testhook"
 	"drainless/internal/rpc/nodepb"
 	"drainless/internal/rpc/vdisk"
@@ -16,6 +18,15 @@ func (s *segment) getUncheckedGrant() uint32 {
 		return number
 	}
 	return 0
+}
+
+// HasUncheckedOwner reports whether a used replica has had neither a request of its owner nor that owner's release since the boot.
+func (n *Node) HasUncheckedOwner() bool {
+	return slices.ContainsFunc(n.listSegments(), func(s *segment) bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.isMember() && s.state.Fence != 0 && s.getUncheckedGrant() != 0
+	})
 }
 
 func (s *segment) setCheckedGrant(number uint32) {

@@ -49,6 +49,7 @@ type connection struct {
 
 // acceptConnections returns after ctx has ended and all connections have.
 func (d *daemon) acceptConnections(ctx context.Context, listener *transport.Listener, maxOpenCount int) {
+	d.hostLinks.listenTime.Store(int64(clock.Now()))
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -84,15 +85,16 @@ func (d *daemon) serveConnection(ctx context.Context, socket transport.Conn) {
 	}
 	c := &connection{daemon: d, link: link.Accept(socket)}
 	c.replica = d.replicas.Accept(role, peer.Name, c.link.Wake)
+	hasFailed := false
 	if peer.Role == pki.RoleHost {
 		d.hostLinks.addLink(c, peer.Name)
-		defer d.hostLinks.removeLink(c)
+		defer func() { d.hostLinks.removeLink(c, hasFailed) }()
 	}
 	defer d.reads.notifyCapacity()
 	defer c.replica.Close()
 	defer context.AfterFunc(ctx, c.link.Close)()
 	err := c.link.Serve(c, func(requests []wire.Message) { c.receive(ctx, requests) })
-	if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+	if hasFailed = !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed); hasFailed {
 		d.logger.Info("connection ended", "peer", peer.Name, "error", err)
 	}
 }

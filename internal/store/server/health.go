@@ -171,7 +171,7 @@ func (d *daemon) fillHeartbeat(heartbeat *nodepb.StoreHeartbeat) {
 	heartbeat.CapacityBytes = max(statistics.CapacityBytes, statistics.UsedBytes)
 	heartbeat.UsedBytes, heartbeat.LiveBytes = statistics.UsedBytes, &statistics.UsedBytes
 	heartbeat.IsFull, heartbeat.StalledNs, heartbeat.DiskError = status.isFull, uint64(status.stalledTime), status.diskError
-	heartbeat.EvidenceAgeNs = uint64(max(d.replicas.GetEvidenceAge(), d.hostLinks.getLongestSilence()))
+	heartbeat.EvidenceAgeNs = uint64(max(d.replicas.GetEvidenceAge(), d.hostLinks.getLongestSilence(), d.getRestartSilence()))
 }
 
 func runPeriodically(ctx context.Context, interval time.Duration, step func()) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"drainless/internal/platform/clock"
@@ -15,9 +16,11 @@ const maxHostSilence = 15 * time.Second
 // hostLinks has the open connections from hosts, with the name of each host.
 type hostLinks struct {
 	names sync.Map
-	// stalledNames has the link.Conn of those that have ended while their host received nothing. Its
-	// reset can arrive before the other nodes report the cut, so they count until maxHostSilence.
+	// stalledNames has the link.Conn of those that have failed, or have ended while their host received nothing. The
+	// other nodes may not have reported that cut yet, so they count until maxHostSilence.
 	stalledNames sync.Map
+	// listenTime is the clock.Now from which this process has accepted connections.
+	listenTime atomic.Int64
 }
 
 func (h *hostLinks) addLink(c *connection, hostName string) {
@@ -25,8 +28,9 @@ func (h *hostLinks) addLink(c *connection, hostName string) {
 	h.names.Store(c, hostName)
 }
 
-func (h *hostLinks) removeLink(c *connection) {
-	if hostName, exists := h.names.Load(c); exists && c.link.IsDeliveryStalled() {
+// removeLink takes whether c has ended without a close by either side, so that its host may not know.
+func (h *hostLinks) removeLink(c *connection, hasFailed bool) {
+	if hostName, exists := h.names.Load(c); exists && (hasFailed || c.link.IsDeliveryStalled()) {
 		h.stalledNames.Store(c.link, hostName)
 		time.AfterFunc(maxHostSilence, func() { h.stalledNames.Delete(c.link) })
 	}
@@ -65,4 +69,12 @@ func (h *hostLinks) getLongestSilence() (longest time.Duration) {
 		}
 	}
 	return longest
+}
+
+// getRestartSilence covers the connections of the node's previous process, whose end a host behind a cut may not have noticed.
+func (d *daemon) getRestartSilence() time.Duration {
+	if uptime := clock.Now() - time.Duration(d.hostLinks.listenTime.Load()); uptime <= maxHostSilence && d.replicas.HasUncheckedOwner() {
+		return uptime
+	}
+	return 0
 }
