@@ -11,16 +11,12 @@ import (
 	"drainless/internal/store/wire"
 )
 
-const (
-	// echoBlocks makes an echo larger than an Ethernet jumbo frame.
-	echoBlocks = 3
-	// MaxSharedEchoAge is how long one attachment's echo counts for the host's other attachments.
-	MaxSharedEchoAge = 250 * time.Millisecond
-)
+// MaxSharedEchoAge is how long one attachment's echo counts for the host's other attachments.
+const MaxSharedEchoAge = 250 * time.Millisecond
 
 // getEchoTemplate returns the message that every echo clones.
 var getEchoTemplate = sync.OnceValue(func() *wire.Message {
-	message := &wire.Message{Kind: wire.KindPing, BlockCount: echoBlocks, Data: buffer.Get(echoBlocks * vdisk.BlockBytes)}
+	message := &wire.Message{Kind: wire.KindPing, BlockCount: wire.EchoBlocks, Data: buffer.Get(wire.EchoBlocks * vdisk.BlockBytes)}
 	clear(message.Data.Bytes)
 	addChecksums(message)
 	return message
@@ -115,7 +111,7 @@ func (a *Attachment) advanceProbe() {
 		failed := seg.selectSlots(func(m *member) bool { return m.lane.echo == echoFailed || m.lane.state == linkDown }) &^ answered
 		if !seg.isQuorum(seg.dataSlots &^ failed) {
 			a.endProbe(fmt.Errorf("segment %d of disk %s: %w: no echo of %d bytes from %v; check the nodes and the path MTU",
-				index, a.grant.Disk, ErrUnreachable, echoBlocks*vdisk.BlockBytes, seg.listNodes(failed)))
+				index, a.grant.Disk, ErrUnreachable, wire.EchoBlocks*vdisk.BlockBytes, seg.listNodes(failed)))
 			return
 		}
 		isComplete = isComplete && seg.isQuorum(seg.dataSlots&answered)
@@ -133,7 +129,7 @@ func (a *Attachment) endProbe(err error) {
 }
 
 func (a *Attachment) handleEchoReply(l *lane, reply *wire.Message) {
-	if a.probe != nil && reply.ID == a.probe.id && reply.GetPayloadBytes() == echoBlocks*vdisk.BlockBytes {
+	if a.probe != nil && reply.ID == a.probe.id && reply.GetPayloadBytes() == wire.EchoBlocks*vdisk.BlockBytes {
 		l.echo = echoAnswered
 		l.peer.echoExpiryTime.Store(int64(a.probe.startTime + MaxSharedEchoAge))
 		a.advanceProbe()

@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -12,9 +13,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"drainless/internal/platform/buffer"
 	"drainless/internal/platform/clock"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
+	"drainless/internal/rpc/vdisk"
 	"drainless/internal/store/wire"
 )
 
@@ -80,6 +83,8 @@ type outgoingLink struct {
 	isSplit atomic.Bool
 	loss    lossDetector
 	cancel  context.CancelFunc
+	// needsEcho is true from a connection's end by errSilent until exchangeEcho succeeds.
+	needsEcho bool
 }
 
 func (l *outgoingLink) Wake()  { signalWake(l.wakeSignal) }
@@ -90,14 +95,14 @@ func (l *outgoingLink) maintain(ctx context.Context) {
 	logger := l.dialer.logger.With("store", l.node, "address", l.address)
 	// Each delay is from half to all of a bound that doubles from minRedialDelay to maxRedialDelay.
 	delays := backoff.ExponentialBackOff{InitialInterval: minRedialDelay * 3 / 4, MaxInterval: maxRedialDelay * 3 / 4, Multiplier: 2, RandomizationFactor: 1.0 / 3}
-	isReportedDown := false
+	isReportedDown, isEchoLossReported := false, false
 	for {
 		var connectTime time.Time
 		err := l.runConnection(ctx, func() {
 			if isReportedDown {
 				logger.Info("store link is up")
 			}
-			connectTime, isReportedDown = time.Now(), false
+			connectTime, isReportedDown, isEchoLossReported = time.Now(), false, false
 			l.endpoint.SetConnected(true)
 		})
 		if ctx.Err() != nil {
@@ -108,6 +113,11 @@ func (l *outgoingLink) maintain(ctx context.Context) {
 			logger.Warn("store link is down", "error", err)
 			isReportedDown = true
 		}
+		if l.needsEcho && errors.Is(err, errSilent) && !isEchoLossReported {
+			logger.Warn("store link connects, but returns no echo; check the path MTU", "echo_bytes", wire.EchoBlocks*vdisk.BlockBytes)
+			isEchoLossReported = true
+		}
+		l.needsEcho = l.needsEcho || errors.Is(err, errSilent)
 		if !connectTime.IsZero() && time.Since(connectTime) > maxRedialDelay {
 			delays.Reset()
 		}
@@ -119,6 +129,12 @@ func (l *outgoingLink) maintain(ctx context.Context) {
 
 // runConnection makes one connection and returns the cause of its end.
 func (l *outgoingLink) runConnection(ctx context.Context, onConnected func()) error {
+	if l.needsEcho {
+		if err := l.exchangeEcho(ctx); err != nil {
+			return err
+		}
+		l.needsEcho = false
+	}
 	conn, err := l.connect(ctx, l.wakeSignal)
 	if err != nil {
 		return err
@@ -129,6 +145,36 @@ func (l *outgoingLink) runConnection(ctx context.Context, onConnected func()) er
 		return l.runSplit(conn, endpoint)
 	}
 	return conn.run(l.endpoint, l.endpoint.Receive)
+}
+
+// exchangeEcho sends and receives full-size packets on a connection of its own. A handshake
+// needs none, so a link that loses only those would otherwise be up again at once.
+func (l *outgoingLink) exchangeEcho(ctx context.Context) error {
+	conn, err := l.connect(ctx, make(chan struct{}, 1))
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, conn.Close)()
+	isSent, isAnswered := false, false
+	err = conn.run(sourceFunc(func(batch []wire.Message) []wire.Message {
+		if isSent {
+			return batch
+		}
+		isSent = true
+		echo := wire.Message{Kind: wire.KindPing, ID: 1, Blocks: wire.NewBlockTable(wire.EchoBlocks), Data: buffer.Get(wire.EchoBlocks * vdisk.BlockBytes)}
+		clear(echo.Data.Bytes)
+		return append(batch, echo)
+	}), func(replies []wire.Message) {
+		for index := range replies {
+			replies[index].Release()
+		}
+		isAnswered = true
+		conn.Close()
+	})
+	if isAnswered {
+		return nil
+	}
+	return err
 }
 
 // connect returns a connection that has exchanged its preambles. ctx bounds only the call.

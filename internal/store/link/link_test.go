@@ -65,6 +65,9 @@ type fixture struct {
 	connectCount    atomic.Int32
 	replyIDs        chan uint64
 	batchDelay      wire.BatchDelay
+	// While losesEchoes is set, a full-size echo ends its connection and counts in lostEchoCount.
+	losesEchoes   atomic.Bool
+	lostEchoCount atomic.Int32
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -93,7 +96,12 @@ func (f *fixture) serveStore(conn *Conn) {
 		defer f.storeGate.RUnlock()
 		for index := range requests {
 			request := &requests[index]
-			if request.Kind != wire.KindWrite || bytes.Count(request.Data.Bytes, []byte{byte(request.ID)}) != len(request.Data.Bytes) {
+			if request.Kind == wire.KindPing {
+				if f.losesEchoes.Load() && request.GetPayloadBytes() == wire.EchoBlocks*vdisk.BlockBytes {
+					f.lostEchoCount.Add(1)
+					conn.Close()
+				}
+			} else if request.Kind != wire.KindWrite || bytes.Count(request.Data.Bytes, []byte{byte(request.ID)}) != len(request.Data.Bytes) {
 				f.corruptionCount.Add(1)
 			}
 			replies.add(request.NewReply(wire.StatusOK))
@@ -240,6 +248,22 @@ func TestOneWayPartitionIsDetectedAndHeals(t *testing.T) {
 			f.requireReplies(t, 1)
 		})
 	}
+}
+
+func TestLinkStaysDownAfterATimeoutUntilAnEchoReturns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.losesEchoes.Store(true)
+	require.NoError(t, f.hostInjector.Apply(fault.Settings{Links: []fault.LinkFault{{Peer: "store-0", IsPartitioned: true}}}))
+	f.waitUntilConnected(t, false)
+	require.NoError(t, f.hostInjector.Apply(fault.Settings{}))
+	require.Eventually(t, func() bool { return f.lostEchoCount.Load() >= 2 || f.isConnected.Load() }, testTimeout, time.Millisecond)
+	require.EqualValues(t, 1, f.connectCount.Load())
+
+	f.losesEchoes.Store(false)
+	f.waitUntilConnected(t, true)
+	f.sendWrite(0, 1)
+	f.requireReplies(t, 1)
 }
 
 func TestLinkRedialsUntilClosed(t *testing.T) {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ const (
 	// long so that requests that the network delays still arrive.
 	acceptorSilenceTicks = 300
 )
+
+var errSilent = errors.New("peer has sent nothing")
 
 // liveness detects a silent peer. The dialer pings at each tick in which it waits for a reply
 // and receives nothing. The acceptor answers pings and, because a ping may wait behind
@@ -64,7 +67,7 @@ func (l *liveness) recordTick() (shouldPing bool, err error) {
 	if isActive || !isWaiting {
 		l.silentTicks = 0
 	} else if l.silentTicks++; l.silentTicks >= maxSilentTicks {
-		return false, fmt.Errorf("peer has sent nothing for %s", time.Duration(maxSilentTicks)*tickInterval)
+		return false, fmt.Errorf("%w for %s", errSilent, time.Duration(maxSilentTicks)*tickInterval)
 	}
 	l.publishedSilentTicks.Store(int64(l.silentTicks))
 	return shouldPing, nil

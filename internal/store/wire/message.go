@@ -25,6 +25,9 @@ const (
 // MaxFrameBytes bounds the header and payload of one encoded message.
 const MaxFrameBytes = vdisk.MaxDataBlocks*vdisk.BlockBytes + 512<<10
 
+// EchoBlocks makes the Data of a KindPing larger than an Ethernet jumbo frame.
+const EchoBlocks = 3
+
 // Kind is the type of a request. Its reply has the same Kind and FlagReply.
 type Kind uint8
 
