@@ -101,6 +101,11 @@ func (e *Election) dropHistory(ctx context.Context) error {
 		if status := readStatus(ctx, e.client.ActiveConnection()); status != nil && status.DbSizeInUse <= cmp.Or(status.DbSizeQuota, status.DbSize)/10*9 {
 			return nil
 		}
+		// The database counts freed pages only after further transactions, and under the alarm it has none. Clearing
+		// the alarm is one. It admits no write above the quota, since the next one raises it again.
+		if response, listErr := e.client.AlarmList(ctx); listErr == nil {
+			err = errors.Join(err, disarmAlarms(ctx, e.client, selectSpaceAlarms(response.Alarms)))
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("the controllers leave its history alone, and wait until a tenth of its quota is unused: %w", err)

@@ -12,6 +12,7 @@ A new cluster now refuses an etcd that has other keys (`TestNewClusterRefusesASh
 
 **An etcd that gets another program's keys later** kept its alarm even after its own compaction had freed the space. The controllers now defragment it and clear the alarm once a tenth of its quota is unused, and still never compact it.
 With the documented `--auto-compaction-retention`, a shared etcd that history has filled so recovers without an operator.
+The first build failed one run of its test on two busy cores: etcd's figure for the used space changes only with a transaction, and under the alarm none follows the compaction. So the controllers also clear the alarm while etcd seems full, and their next claim raises it again.
 
 **Still open,** as `full-shared-etcd-leaves-no-leader`: it has no such compaction, or live keys fill it. Compacting it anyway was built, and failed both tests. A compaction applies to the whole key space, so it dropped the other program's history.
 With live keys it freed nothing, and etcd raised its alarm again at the next claim. No fix exists for that case: above its quota etcd accepts only deletions, a term needs a put, and the only keys to delete are the records and the other program's.
