@@ -54,6 +54,7 @@ func (s *Service) checkAgentUnreachable(ctx context.Context, hostName, address s
 }
 
 // checkAgentNotFrozen fails if the host's kernel accepts a connection to address, and no process answers on it.
+// It also fails if the answer has an expired or untrusted certificate of the host, which checkAgentUnreachable cannot accept.
 func (s *Service) checkAgentNotFrozen(ctx context.Context, hostName, address string) (hasConnected bool, err error) {
 	socket, err := (&net.Dialer{Timeout: agentDialTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -65,6 +66,11 @@ func (s *Service) checkAgentNotFrozen(ctx context.Context, hostName, address str
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return true, apicall.NewStateError("host %s is not down: %s accepts connections and does not answer, so its agent is frozen; restart the agent or power the host off first, or stop the proxy or other program that has this address", hostName, address)
+	}
+	if invalid, isInvalid := errors.AsType[*tls.CertificateVerificationError](err); isInvalid {
+		if peer, _ := pki.ParseIdentity(invalid.UnverifiedCertificates[0]); peer == (pki.Identity{Role: pki.RoleHost, Name: hostName}) {
+			return true, apicall.NewStateError("host %s is not down: its agent answers at %s, with a certificate that is not valid (%v); give it a new one, or power it off first", hostName, address, invalid.Err)
+		}
 	}
 	return true, ctx.Err()
 }
