@@ -23,8 +23,10 @@ const (
 	maxRestartDelay = 5 * time.Second
 	// A crash after a run of stableRunTime resets the restart backoff.
 	stableRunTime = 5 * time.Second
-	pollInterval  = 5 * time.Millisecond
-	logTailBytes  = 2048
+	// launcherExitTimeout bounds the wait for a launcher that has other children than guests.
+	launcherExitTimeout = 5 * time.Second
+	pollInterval        = 5 * time.Millisecond
+	logTailBytes        = 2048
 )
 
 // Node is a node that this process runs. It is safe for concurrent use.
@@ -290,7 +292,22 @@ func (n *Node) PowerOff() error {
 	if n.Role != pki.RoleHost {
 		return nil
 	}
-	return destroyHostState(n.RuntimeDirectory)
+	err := destroyHostState(n.RuntimeDirectory)
+	waitForLaunchers(n.Address)
+	return err
+}
+
+// waitForLaunchers returns once no launcher answers package presence at address, or after launcherExitTimeout.
+// One does until it has been scheduled after the end of its guests, which a real power loss would not let it.
+func waitForLaunchers(address string) {
+	for deadline := time.Now().Add(launcherExitTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if socket, err := net.ListenPacket("udp", address); err == nil {
+			socket.Close()
+			return
+		} else if !errors.Is(err, syscall.EADDRINUSE) {
+			return
+		}
+	}
 }
 
 // UpdateFaults passes a copy of the node's fault settings to update, and makes
