@@ -70,4 +70,5 @@ Only the build without the race detector now commits the largest batch. The load
 |---|---|---|
 | `TestMirrorOfOneLargeBurstEqualsTheTap` got 2,919 of 3,201 frames | It read the stopped guest's tap before the forwarder had noticed the stop, so those frames counted as delivered. A delay of 300 ms there loses nearly all. No VMM reads after its stop. | It reads the destination first, and passes with that delay. |
 | Three tests of probes in `test/network`, once | The process had a quarter of a core beside daemons and QEMU, and exchanges missed their 30 s. That was inferred, not traced. | None |
+| `TestBridgeThatAProgramHasChosenIsChecked`, once | Its `ip link set` was killed after 10 s. Four runs of `test/network` without the deletion of bridges had just ended, and blocked the probe above for 40 s. | None. Such a run must not share a machine with CI. |
 | `TestDestinationHasTheMemoryOfTheSource` on QEMU 7.2, once | Linux did not boot: four emulated vCPUs on two shared cores had a soft lockup. | None |
