@@ -176,6 +176,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A queued clone lost its reserved space, and failed](bugs/controller/queued-clone-loses-its-space.md)
 - [The wait for a silent controller ended at its first refused connection](bugs/controller/rebooted-machine-ends-election-delay.md)
 - [The reconnects after a controller's restart deposed a working leader](bugs/controller/reconnects-depose-leader.md)
+- [A removed controller counted as disconnected for good](bugs/controller/removed-controller-stays-listed.md)
 - [A renewed certificate never reached an external etcd](bugs/controller/renewal-misses-external-etcd.md)
 - [A leader that a restore had replaced booted a deleted VM on a reused disk](bugs/controller/replaced-leader-adopts-higher-term.md)
 - [After a restore, a VM whose only disk had been replaced ran twice](bugs/controller/replaced-only-disk-runs-vm-twice.md)
@@ -269,7 +270,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 
 ## bugs/images
 
-- [An intact qcow2 file with leaked clusters is refused](bugs/images/amended-qcow2-is-refused.md)
+- [An intact qcow2 file with leaked clusters was refused](bugs/images/amended-qcow2-is-refused.md)
 - [The import of a block device stored stale pages](bugs/images/block-device-import-reads-stale-cache.md)
 - [`disk clone` reported another disk's success](bugs/images/clone-reports-other-disk.md)
 - [A completed import stayed incomplete after a restore](bugs/images/completed-import-stays-incomplete.md)
@@ -277,6 +278,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [An export of a half-imported disk replaced a good image](bugs/images/export-of-incomplete-disk-replaces-image.md)
 - [Commands could write no file without /proc](bugs/images/files-need-proc.md)
 - [An image that changed during its import gave a corrupt disk](bugs/images/image-changed-during-import.md)
+- [An import made a half-empty node report itself as full](bugs/images/import-makes-node-report-full.md)
 - [An import returned before its third replicas had the data](bugs/images/import-returns-before-third-replica.md)
 - [An import that fitted was refused](bugs/images/import-that-fits-is-refused.md)
 - [Two kinds of intact qcow2 files were refused as truncated](bugs/images/intact-qcow2-is-refused.md)
@@ -317,6 +319,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [After `virsh detach-interface`, a migration forwarded no frame](bugs/libvirt/detached-nic-stops-frame-forwarding.md)
 - [A drain turned off a domain's autostart](bugs/libvirt/drain-drops-autostart.md)
 - [A drain resumed a domain that was restored as paused](bugs/libvirt/drain-resumes-paused-domain.md)
+- [A migration turns `virsh reboot` into a shutdown (open)](bugs/libvirt/drain-turns-reboot-into-shutdown.md)
 - [A domain with 7 hot-plugged DIMMs could not migrate, and a save lost it](bugs/libvirt/eighth-memory-region-loses-saved-domain.md)
 - [A failed move named neither the hook's refusal nor libvirt's error](bugs/libvirt/failed-move-hides-its-cause.md)
 - [A failed restore made the saved image unrestorable](bugs/libvirt/failed-restore-outdates-image.md)
@@ -332,6 +335,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A migration of a stopped guest crashed QEMU 11.1 after a restart of the agent](bugs/libvirt/migration-after-agent-restart-crashes-qemu.md)
 - [The monitor's `cont` before the handoff let the destination run older memory](bugs/libvirt/monitor-resume-before-handoff-loses-memory.md)
 - [A host with 0.4.0 refused an image that was saved just after a resume](bugs/libvirt/old-host-refuses-image-of-a-recent-resume.md)
+- [A limit of a NIC's output turned frame forwarding off](bugs/libvirt/outbound-limit-disables-forwarding.md)
 - [Twenty parallel migrations deadlocked with the agent](bugs/libvirt/parallel-migrations-starve-libvirtd.md)
 - [libvirt started a domain without drainless disks on a host that was reported safe](bugs/libvirt/plain-domain-starts-on-safe-host.md)
 - [A power loss in a boot outdated an image, although no guest had run](bugs/libvirt/power-loss-in-boot-outdates-image.md)
@@ -346,7 +350,9 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A confirmation of the records stranded every saved domain](bugs/libvirt/restore-strands-saved-domain.md)
 - [A restore of the controllers outdated an image after two snapshots](bugs/libvirt/restored-records-lack-snapshots-of-saved-domain.md)
 - [A resume without the lease ran a released source beside its destination](bugs/libvirt/resume-without-lease-runs-two-copies.md)
+- [A domain could not return to the host that it had just left](bugs/libvirt/return-meets-previous-migration.md)
 - [After a failed migration, the switches sent a domain's frames to its destination](bugs/libvirt/rollback-leaves-switches-at-destination.md)
+- [A domain that was saved after the removal of a disk could not be restored](bugs/libvirt/save-after-disk-removal-loses-guest.md)
 - [The controller dropped the image of a domain whose arrival it had not recorded](bugs/libvirt/save-after-unreported-migration-is-refused.md)
 - [A restored guest was killed if it started a disk before libvirt had finished the restore](bugs/libvirt/save-during-driver-start-is-refused.md)
 - [A save crashes QEMU 11.1 while a paused domain's disk is disconnected](bugs/libvirt/save-in-paused-reconnect.md)
@@ -382,6 +388,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`vm attach` ignored the descriptor limits, and the new disk hung](bugs/qemu/attach-beyond-descriptor-limit-hangs-disk.md)
 - [A disk that was hot-plugged on QEMU 10.0.13 kept its VM from moving to 11.1](bugs/qemu/attached-disk-cannot-leave-qemu-10-0.md)
 - [Disks from `vm attach` lengthened the pause more than those from `vm create`](bugs/qemu/attached-disks-long-pause.md)
+- [Nothing reported the agent's brief stops of a guest](bugs/qemu/brief-stops-are-unreported.md)
 - [A cancelled migration made a UEFI guest's next variable abort QEMU 7.2](bugs/qemu/cancel-leaves-uefi-flash-inactive.md)
 - [`vm console --follow` replaced valid characters](bugs/qemu/console-follow-corrupts-utf8.md)
 - [`vm console --follow` could skip the beginning of a new boot's output](bugs/qemu/console-follow-skips-new-boot.md)
@@ -432,6 +439,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Completed writes of a UEFI variable are lost at a power loss](bugs/qemu/uefi-variable-lost-at-power-loss.md)
 - [An ended guest's UEFI variables were only in its agent's memory](bugs/qemu/uefi-variables-lost-in-agent-restart.md)
 - [A migration lost the UEFI variables that were written during pre-copy](bugs/qemu/uefi-variables-lost-in-precopy.md)
+- [A UEFI guest stayed frozen for up to 16 s after its agent's return](bugs/qemu/uefi-write-waits-for-next-retry.md)
 - [A guest with UTF-16 text in its memory migrated at 64 KiB per round trip](bugs/qemu/utf16-memory-slows-precopy.md)
 - [A guest lost its panic device on a host of 58714f6](bugs/qemu/visit-to-old-host-removes-panic-device.md)
 - [A BIOS guest that woke before its agent reacted missed every later hot-plug](bugs/qemu/woken-guest-misses-hot-plug.md)
@@ -458,8 +466,10 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [One store node could make its peers rebuild everything](bugs/security/peer-forces-rebuilds.md)
 - [`pki init` replaced the keys of an authority](bugs/security/pki-init-overwrites-keys.md)
 - [A power loss after `pki issue` left the new key beside the old certificate](bugs/security/power-loss-splits-issued-credentials.md)
+- [`pki request` certified a stolen key again](bugs/security/request-keeps-stolen-key.md)
 - [`pki revoke` revoked nothing if the issuer's clock was ahead](bugs/security/revocation-depends-on-issuer-clock.md)
 - [`pki revoke` of a mistyped node succeeded](bugs/security/revocation-of-mistyped-node-succeeds.md)
+- [A revoked operator's export blamed the store](bugs/security/revoked-export-blames-the-store.md)
 - [A revoked operator could confirm restored records](bugs/security/revoked-operator-confirms-restore.md)
 - [A revoked operator could confirm rolled-back records while no store node ran](bugs/security/revoked-operator-confirms-rolled-back-records.md)
 - [A revoked serial number excluded a host of the next CA](bugs/security/revoked-serial-excludes-host-of-new-ca.md)
@@ -490,6 +500,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Small discards filled the nodes](bugs/store/discards-stop-overwrites.md)
 - [A drain or `store maintenance` released the target of a proposed move](bugs/store/drain-misses-proposed-move.md)
 - [A dropped election kept a segment from being rebalanced](bugs/store/dropped-election-blocks-rebalance.md)
+- [A node was released although another's own firewall dropped its packets to an idle host](bugs/store/egress-filter-gets-permit.md)
 - [An empty directory counted as the search of a former replica](bugs/store/empty-former-replica-loses-block.md)
 - [An empty store node ended the wait for a recovery after a restore](bugs/store/empty-survivor-ends-restore-wait.md)
 - [A rebuild on the same node gave up that node's previous directory](bugs/store/empty-voter-loses-block.md)
@@ -537,6 +548,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A migration hid a cut between a host and a store node](bugs/store/migration-hides-host-cut.md)
 - [A replay that exceeds the free space stalls its disk](bugs/store/migration-replay-fills-store.md)
 - [Moves gave a healthy disk's quorum to nodes that its host could not reach](bugs/store/moves-leave-host-without-quorum.md)
+- [A voter that its host reached only with small packets counted as healthy](bugs/store/mtu-black-hole-gets-permit.md)
 - [With three failure domains, a new node got half of its share](bugs/store/new-node-in-rack-gets-no-share.md)
 - [A rebuild waited for an old agent without saying so](bugs/store/old-agent-with-stopped-disk-blocks-rebuild.md)
 - [Under a backup of 0.4.0, a recovery that was given up still replaced the later one](bugs/store/old-backup-leaves-recoveries-unordered.md)
@@ -571,6 +583,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [After a restart, compaction took some dead files for full ones](bugs/store/restart-counts-moves-twice.md)
 - [A restart made a node forget that it had lost index pages](bugs/store/restart-forgets-lost-index-pages.md)
 - [A restart made a node forget its missing log files](bugs/store/restart-forgets-missing-blocks.md)
+- [A node was released although another had just lost its connection to an idle host](bugs/store/restart-in-cut-gets-permit.md)
 - [Failed starts erased the evidence of a rollback](bugs/store/restart-loop-hides-rollback.md)
 - [`disk restore` ignored the size of the overlays](bugs/store/restore-of-overlay-fills-store.md)
 - [After a restore, a restarted store node refused the position of a running VM](bugs/store/restored-admission-supersedes-running-owner.md)
@@ -597,7 +610,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A trim behind a waiting write made the next boot rewrite every trimmed MiB](bugs/store/trim-of-full-store-blocks-recovery.md)
 - [Two damaged pages discarded an acknowledged commit](bugs/store/two-damaged-pages-lose-write.md)
 - [Two voters that both miss more than 256 seals leave no quorum (open)](bugs/store/two-seal-gaps-leave-no-quorum.md)
-- [Reads queue on two slow links although the third node could send every payload (open)](bugs/store/two-slow-nodes-keep-getting-reads.md)
+- [Reads queue on two slow links although the third node could send every payload](bugs/store/two-slow-nodes-keep-getting-reads.md)
 - [An unknown snapshot kept its disk degraded](bugs/store/unknown-snapshot-keeps-disk-degraded.md)
 - [A move onto a node that accepted no connection never ended](bugs/store/unreachable-learner-is-never-abandoned.md)
 - [A replica that nothing could reach counted as healthy](bugs/store/unreachable-replica-is-healthy.md)
@@ -613,8 +626,10 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 ## bugs/testing
 
 - [Both fleet benchmarks had stopped working](bugs/testing/fleet-benchmark-had-unsigned-segments.md)
+- [A launcher still answered after a test's power-off](bugs/testing/launcher-answers-after-power-off.md)
 - [CI's libvirt test needed only one pending request](bugs/testing/libvirt-short-form-lacks-full-queues.md)
 - [A mutation reported a snapshot that it had not taken](bugs/testing/mutation-reported-an-untaken-cut.md)
+- [The random network test failed under the race detector](bugs/testing/network-test-races-with-a-probe.md)
 - [coretest takes a scheduled poll for a missed wake-up](bugs/testing/poll-is-taken-for-a-missed-wake-up.md)
 - [The simulation reported a correct wait as a violation](bugs/testing/simulation-never-abandons-empty-snapshot.md)
 - [The test of stored data exported before its replicas had caught up](bugs/testing/stored-data-test-exports-before-a-quorum.md)
@@ -648,6 +663,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A drain waited for a machine that could never be safe](bugs/waves/drain-waits-for-impossible-quorum.md)
 - [A drain waited 30 s for a VM that had moved again](bugs/waves/drain-waits-for-vm-that-moved-on.md)
 - [Two draining machines of one quorum were safe at once](bugs/waves/draining-hosts-both-safe.md)
+- [A host whose name has two addresses was confirmed down while its guests ran](bugs/waves/dual-stack-name-hides-guests.md)
 - [During the upgrade, a failed wave had no `problems`](bugs/waves/earlier-leader-hides-problems.md)
 - [An uncordon during a planned reboot made a patched host a suspect](bugs/waves/early-uncordon-makes-suspect.md)
 - [A new VM took a wave's reserved memory](bugs/waves/failover-frees-reservation.md)
@@ -668,6 +684,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`host remove` advised to power off a machine that was off](bugs/waves/host-remove-refused-after-failover.md)
 - [A store node stayed released after its reboot](bugs/waves/hostless-release-outlasts-reboot.md)
 - [The HTML report of a wave that lost a VM was green](bugs/waves/html-report-shows-lost-vm-as-success.md)
+- [An agent with an invalid certificate was confirmed down while it ran](bugs/waves/invalid-certificate-hides-agent.md)
 - [A confirmation of restored records forgot a running patch](bugs/waves/k10-confirmation-forgets-patch.md)
 - [A wave over one host had no proof, and did not say so](bugs/waves/k45-wave-succeeds-without-proof.md)
 - [`host confirm-down` accepted a host that still wrote to the store](bugs/waves/k9-confirm-down-of-running-host.md)
@@ -693,6 +710,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`vm reboot` stopped a VM that no host could start](bugs/waves/reboot-is-not-refused-without-host.md)
 - [`vm reboot` during a wave lost the VM](bugs/waves/rebooted-vm-loses-reservation.md)
 - [`disk recover` put a quorum on nodes that were safe to stop](bugs/waves/recovery-uses-released-machines.md)
+- [A refused agent turned off the checks of `host confirm-down`](bugs/waves/refused-agent-hides-guests.md)
 - [A reinstalled machine had no quorum check](bugs/waves/reinstalled-machine-defeats-quorum-check.md)
 - [A host with large labels was refused during its hook](bugs/waves/release-mark-exceeds-hello-limit.md)
 - [A wave waited for good for the proof of a removed host](bugs/waves/removed-host-blocks-wave.md)
@@ -704,7 +722,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A repeated `wave acknowledge` returned a host to service before its reboot](bugs/waves/repeated-acknowledgement-cancels-reboot.md)
 - [A repeated claim took further hosts](bugs/waves/repeated-claim-takes-more-hosts.md)
 - [After a restore from before a wave, a host got a VM while its hook ran](bugs/waves/restore-forgets-later-wave.md)
-- [A restore forgets the permit of a machine without an agent (open)](bugs/waves/restore-forgets-permit-without-agent.md)
+- [A restore forgot the permit of a machine without an agent](bugs/waves/restore-forgets-permit-without-agent.md)
 - [A restore cordoned hosts that no wave had reported safe](bugs/waves/restore-releases-hosts-that-were-never-safe.md)
 - [After a restore, a second machine of a quorum was safe while the agent of the first was down](bugs/waves/restore-with-absent-agent-releases-second-machine.md)
 - [A restored confirmation called an occupied host safe](bugs/waves/restored-confirmation-calls-host-safe.md)
@@ -904,6 +922,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [What the fixes of release 0.5.0 cost](measurements/cost-of-the-0.5.0-fixes.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [What the fixes of release 0.3.0 cost](measurements/costs-of-0.3.0.md)
+- [The last test of the operator's tools](measurements/final-test-of-operator-tools.md)
 - [The first steps for line rate and storms](measurements/first-speed-steps.md)
 - [Does a large fleet's leader keep its term in an outage?](measurements/fleet-outages.md)
 - [The control plane at 40,000 hosts](measurements/fleet-scale.md)
@@ -927,6 +946,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [The regression scripts, the audits and the long simulation](measurements/regression-scripts.md)
 - [Promises that the documents of 0.4.0 had dropped or weakened](measurements/restored-promises.md)
 - [Runs on separate machines](measurements/separate-machines.md)
+- [The silences of a throttled guest](measurements/silence-of-a-throttled-guest.md)
 - [Health and permits in the simulation's random runs](measurements/simulation-of-health-and-permits.md)
 - [A test of the fixes to the agent, exports and revocations](measurements/test-of-agent-and-tools-fixes.md)
 - [A test of the core at its limits](measurements/test-of-core-at-limits.md)
