@@ -1,6 +1,6 @@
 # Does a large fleet's leader keep its term in an outage?
 
-**At 40,000 hosts this is shown for a backup and a rolling restart, and not for a power cut.** [The core's steps](../decisions/bounded-leader-work.md#steps) are short.
+**At 40,000 hosts it does, on an idle machine.** The runs of dead store nodes and of a power cut were stopped before their recovery had ended. [The core's steps](../decisions/bounded-leader-work.md#steps) are short.
 All runs of `fleetbench` had five real controllers and simulated nodes on one machine with 32 vCPUs.
 
 ## With little or no other load
@@ -11,6 +11,7 @@ All runs of `fleetbench` had five real controllers and simulated nodes on one ma
 | `upgrade`, the same run | Two controllers [ran out of descriptors](../bugs/controller/nodes-exhaust-descriptors.md). |
 | `upgrade`, three runs on an idle machine | [No term ended](../bugs/controller/reconnects-depose-leader.md), except those of restarted leaders. The slowest answers took 0.4, 4.9 and 1.5 s. |
 | `dead-stores`, one run | No term ended in the two minutes until 30,523 of 5,002,599 segments were rebuilt. The simulator then could not bring the nodes back, which was its own bug, and the run was stopped. |
+| `power-cut`, one run at 09da26d2 | Only the confirmation ended a term, as it must. It took 248 s, of which 166 had no serving leader, and all nodes were connected after 286 s. The run was stopped 224 s after `vm start-lost`, with 48,929 of 600,012 VMs running and about 300 more each second. The slowest answer meanwhile took 3.8 s. |
 
 ## On a starved machine
 
@@ -31,4 +32,4 @@ Others used the machine at the same time. Each row is one run, before the two fi
 **CPU time, in the third run.** The machine was under 1% idle. Over 10 s, each controller's threads ran for 18 to 25 s and waited for a CPU for 33 to 55 s.
 A trace of one controller had about 3,000 runnable goroutines on average, many of them the writers of streams. The renewal of a term and Raft's heartbeats wait in the same queue, so a controller that lacks CPU time loses its term.
 
-**Memory after a power cut.** Each unverified segment has a group of its own. At 3,000 hosts the leader grew from 0.9 to 2.1 GiB, and etcd's file from 162 to 567 MiB. In proportion, 40,000 hosts would add 16 GiB to the leader, and need 7.4 GiB in etcd.
+**Memory after a power cut.** Each unverified segment has a group of its own. At 3,000 hosts the leader grew from 0.9 to 2.1 GiB, and etcd's file from 162 to 567 MiB. At 40,000 hosts the controllers grew from about 7 to 15 GiB, and etcd's file from 2.2 to 4.5 GB.

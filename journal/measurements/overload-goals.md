@@ -4,7 +4,7 @@
 |---|---|---|
 | Many hosts drain onto a few with no request over 200 ms | Met for stand-ins at 8:2, 16:1 and 12:4. Linux guests' clients time out in 4 of 24 migrations, against 3 of 12 on 49cfade5. | Not traced. The emulator's translation after the resume is suspected ([load slots](../decisions/load-slots.md)). |
 | No overload outlasts its cause by 10 s | Met in the simulated cases, since [the fixes for links at 80%](../bugs/store/busy-links-recover-late.md) | |
-| No term ends at 40,000 hosts | Met for a backup, a rolling restart of one build, and the first two minutes with a third of the store nodes dead. **Not shown for a power cut.** | [The runs](fleet-outages.md) |
+| No term ends at 40,000 hosts | Met for a backup, a rolling restart of one build, the first two minutes with a third of the store nodes dead, and the first nine minutes after a power cut. | [The runs](fleet-outages.md) |
 | The wave's own share on separate machines | At most 0.02% of the requests, and a pause p99 of 44 to 53 ms | [The slowest machine, and the kernel](wave-share.md) |
 | Pre-copy keeps a share beside a bulk writer | Met while the writer has the CPU time to fill the link without a break | [The trace](../bugs/agent/bulk-writer-starves-precopy.md) |
 | `slow-tail` keeps its figures | Missed: 5.4% of its requests take over 200 ms, not 3.4% | [The budget of extra reads](../decisions/overload-recovery.md) |
