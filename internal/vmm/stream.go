@@ -21,6 +21,8 @@ type Channel interface {
 	SendChunk(parts ...[]byte) error
 	// IsFast reports whether a chunk of MaxChunkBytes would now delay no other traffic on the link.
 	IsFast() bool
+	// IsContended reports whether disk writes fill the link, so that each connection gets only a small share of it.
+	IsContended() bool
 	// WaitForChunkAck returns once the destination has loaded the channel's chunks so far.
 	WaitForChunkAck() error
 }

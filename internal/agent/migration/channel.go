@@ -124,6 +124,10 @@ func (c *outgoingChannel) IsFast() bool {
 	return c.link.limiter == nil && c.link.flow.GetWindowBytes() >= maxChannelCount*vmm.MaxChunkBytes
 }
 
+func (c *outgoingChannel) IsContended() bool {
+	return c.link.endpoint.config.Pacer.IsSaturatedByDisks()
+}
+
 func (c *outgoingChannel) WaitForChunkAck() error {
 	if err := c.writeFrame(frameSync, true); err != nil {
 		return err
@@ -228,6 +232,8 @@ func (c countedChannel) SendChunk(parts ...[]byte) error {
 }
 
 func (c countedChannel) IsFast() bool { return c.channel.IsFast() }
+
+func (c countedChannel) IsContended() bool { return c.channel.IsContended() }
 
 func (c countedChannel) WaitForChunkAck() error { return attributeToLink(c.channel.WaitForChunkAck()) }
 

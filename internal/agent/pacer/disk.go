@@ -94,6 +94,9 @@ func (d *diskTraffic) spendCredit(writeBytes int, isLaterRound bool) {
 	d.creditBytes = max(d.creditBytes, 0) - writeBytes
 }
 
+// IsSaturatedByDisks reports whether the last poll found a backlog that had outlasted saturationTime. It takes no lock, since a pause calls it.
+func (p *Pacer) IsSaturatedByDisks() bool { return p.isSaturatedByDisks.Load() }
+
 func (p *Pacer) mustYieldToDisks(now time.Time) bool {
 	return p.disks.backlogBytes > maxDiskBacklogBytes && !p.link.wasFree(now) && now.Sub(p.admissionTime) < maxYieldTime
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,7 +36,8 @@ type Status struct {
 
 // Pacer is safe for concurrent use.
 type Pacer struct {
-	maxWriterCount int
+	maxWriterCount     int
+	isSaturatedByDisks atomic.Bool
 
 	mutex sync.Mutex
 	// activeConnections are being written, or had outstanding bytes when they were last read.
@@ -191,6 +193,7 @@ func (p *Pacer) pollConnections(now time.Time) {
 	if p.pollTime = now; !p.link.wasFree(now) {
 		p.disks.pollBacklog(now)
 	}
+	p.isSaturatedByDisks.Store(p.disks.backlogTime >= saturationTime && !p.link.wasFree(now))
 	p.activeConnections = slices.DeleteFunc(p.activeConnections, func(c *Connection) bool {
 		if !c.isWriting || now.Sub(c.writeTime) >= minPolledWriteTime {
 			p.updateStatus(c, c.readStatus(), now)

@@ -44,7 +44,9 @@ func TestPrecopyKeepsAFifthOfTheLinkBesideABulkWriter(t *testing.T) {
 			var pendingCount atomic.Int64
 			pendingCount.Store(32)
 			go link.sendDiskWrites(ctx, pacer, &pendingCount, func() {})
+			require.False(t, pacer.IsSaturatedByDisks())
 			measureShare(1100 * time.Millisecond) // Pre-copy yields for this long, in case the writes are only a burst.
+			require.True(t, pacer.IsSaturatedByDisks())
 			require.InDelta(t, 0.2, measureShare(time.Second), 0.005, "at %g bytes per second", bytesPerSecond)
 			flow.EndFirstRound()
 			require.InDelta(t, 1.0/3, measureShare(time.Second), 0.01, "a later round at %g bytes per second", bytesPerSecond)

@@ -33,12 +33,14 @@ func createMemory(t *testing.T) (memory []byte, descriptor int) {
 
 // lazyConnection loads its chunks as late as it may: when they are acknowledged.
 type lazyConnection struct {
-	copy   *testCopy
-	chunks [][]byte
-	isFast bool
+	copy                *testCopy
+	chunks              [][]byte
+	isFast, isContended bool
 }
 
 func (c *lazyConnection) IsFast() bool { return c.isFast }
+
+func (c *lazyConnection) IsContended() bool { return c.isContended }
 
 func (c *lazyConnection) SendChunk(parts ...[]byte) error {
 	c.chunks = append(c.chunks, slices.Concat(parts...))
@@ -105,7 +107,10 @@ func (c *testCopy) finishCopy(t *testing.T) {
 
 func TestLaterSendWinsOnAnyConnection(t *testing.T) {
 	c, random := newTestCopy(t), rand.New(rand.NewPCG(1, 2))
-	for range 20 {
+	for round := range 40 {
+		if round >= 20 {
+			c.channels[0].isContended = random.IntN(2) == 0
+		}
 		// The large writes take the channels, the small ones the stream, and a third of both are zero.
 		for range 3 {
 			c.writePages(windowPages-600+random.Uint64N(600), []uint64{1, 100, 1500}[random.IntN(3)], byte(random.IntN(3)))
@@ -115,6 +120,17 @@ func TestLaterSendWinsOnAnyConnection(t *testing.T) {
 	c.writePages(testMemoryBytes/pageBytes-2, 2, 7)
 	c.finishCopy(t)
 	require.True(t, bytes.Equal(c.source, c.destination))
+}
+
+func TestSmallRoundTakesTheChannelsOnlyOnAContendedLink(t *testing.T) {
+	c := newTestCopy(t)
+	c.finishCopy(t)
+	for _, isContended := range []bool{true, false} {
+		c.channels[0].isContended = isContended
+		c.writePages(0, 64, 1)
+		require.NoError(t, c.sender.Send(t.Context(), c.dirtyLog))
+		require.Equal(t, isContended, len(c.chunks) == 0, "whether the stream is unused")
+	}
 }
 
 func TestEmptyMemoryIsNeitherSentNorAllocated(t *testing.T) {

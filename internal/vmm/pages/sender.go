@@ -19,6 +19,8 @@ const (
 	// Less than minParallelBytes is sent faster on the attempt's stream, which needs no round trip afterwards.
 	minParallelBytes   = 4 << 20
 	minBytesPerChannel = 1 << 20
+	// On a link that disks fill, the kernel gives each connection about two packets of 64 KiB in its queue, so the stream alone is too slow.
+	minBytesPerContendedChannel = 64 << 10
 	// A huge page is allocated as a whole only if this many of its pages are sent together.
 	minAllocatedPages = pagesPerHugePage / 2
 )
@@ -141,6 +143,9 @@ func (s *Sender) countDirtyPages(dirtyLog *guestmem.DirtyLog) uint64 {
 
 // getChannelCount returns the number of open channels that dirtyBytes are worth.
 func (s *Sender) getChannelCount(dirtyBytes uint64) int {
+	if len(s.channels) > 0 && s.channels[0].IsContended() {
+		return min(len(s.channels), int(dirtyBytes/minBytesPerContendedChannel))
+	}
 	if dirtyBytes < minParallelBytes {
 		return 0
 	}
@@ -149,10 +154,7 @@ func (s *Sender) getChannelCount(dirtyBytes uint64) int {
 
 // prepareChannels returns the number of channels that dirtyBytes are worth.
 func (s *Sender) prepareChannels(dirtyBytes uint64) (channelCount int, err error) {
-	if dirtyBytes < minParallelBytes {
-		return 0, nil
-	}
-	if !s.hasOpenedChannels {
+	if dirtyBytes >= minParallelBytes && !s.hasOpenedChannels {
 		if s.channels, err = s.link.OpenChannels(); err != nil {
 			return 0, err
 		}
@@ -161,13 +163,13 @@ func (s *Sender) prepareChannels(dirtyBytes uint64) (channelCount int, err error
 			s.channelWriters = append(s.channelWriters, &writer{Sender: s, sink: channel.SendChunk, isFast: channel.IsFast, chunkPages: smallChunkPages})
 		}
 	}
-	if len(s.channels) > 0 && s.isStreamUnacknowledged {
+	if channelCount = s.getChannelCount(dirtyBytes); channelCount > 0 && s.isStreamUnacknowledged {
 		if _, err := s.link.WaitForChunkAck(); err != nil {
 			return 0, err
 		}
 		s.isStreamUnacknowledged = false
 	}
-	return s.getChannelCount(dirtyBytes), nil
+	return channelCount, nil
 }
 
 // writer sends the chunks of one connection.

@@ -40,6 +40,8 @@ type countingChannel struct{ *countingLink }
 
 func (countingChannel) IsFast() bool { return false }
 
+func (countingChannel) IsContended() bool { return false }
+
 func (c countingChannel) WaitForChunkAck() error {
 	c.waitCount.Add(1)
 	return nil

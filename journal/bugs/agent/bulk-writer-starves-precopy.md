@@ -20,7 +20,7 @@ Disks that need over two thirds of a link, and have had an unbroken backlog for 
 
 ## It failed again
 
-At 5fc082d9 the case failed 2 of 2 runs on a nearly idle machine, and 5 of 5 on a busy one. No commit had broken it. A trace of each round and each socket showed two causes that need a full queue on the host's own interface, and so come by chance.
+At 5fc082d9 the case failed 2 of 2 runs on a nearly idle machine, and 5 of 5 on a busy one. It was not bisected: a trace of each round and each socket showed three causes that depend on the queue of the host's own interface, and so come by chance.
 
 **Bytes that stayed in flight for good.** The pacer took them from `TCP_INFO`, as sent less retransmitted less acknowledged. Linux also counts a packet as sent when the host's own queue refuses it, and again when it is really sent.
 Each refusal thus added up to 64 KiB for the life of the socket. In one run two idle channels had 694 and 444 KiB "in flight", over the whole window, and a round had 3 MiB/s. The store's sockets, which live far longer, hid their backlog in the same way.
@@ -30,5 +30,14 @@ The count now comes from `SIOCOUTQ`, for one more system call per read of a sock
 Small rounds use the attempt's stream alone, which had 12 MiB/s there, after a stall of 0.5 s. A refusal now needs stalled rounds that have sent for a second, or half of the memory, and a last round that did not shrink the dirty set.
 A guest that cannot converge is throttled for that much longer.
 
+**Small rounds on one connection.** With those two fixes the case passed on busy CPUs, and still failed 4 of 8 runs on quiet ones. Linux lets a socket queue a millisecond of its pacing rate on the interface, and at least two packets of 64 KiB.
+Store connections that had never lost a packet kept a queue of 8.5 ms, behind which each connection of pre-copy had 15 MiB/s with all its credit unspent. The throttled guest dirtied 13, so each round on the stream undid those on the two channels.
+While the disks saturate the link, a round or a pause now takes one open channel per 64 KiB. Other links are not affected.
+
+**Result.** The case passes 14 of 14 runs, in 9 to 22 s, with pauses of 11 to 55 ms. A commit log on the source had no request over 200 ms in four runs before and four after the first two fixes, with means of 7 to 14 ms in both.
+
+**Limits.** Two channels had as little as 26 of 228 MiB/s in a first round, and a guest under 256 MiB has only its stream. A fixed share would need a rate limit on the store's sockets, which was not built.
+Bursts of writes under a second each get the whole link, by design. A writer that lacked CPU time made such bursts, and the guest was refused in one of four such runs.
+
 **Tests.** `TestPrecopyKeepsAFifthOfTheLinkBesideABulkWriter`, `TestPrecopyTakesNoShareFromDisksThatNeedMostOfTheLink` and `TestPacketsThatTheHostsQueueRefusedDoNotStayOutstanding` in `internal/agent/pacer`,
-and `TestOnlyALongStallAtTheThrottleLimitRefusesAGuest` in `internal/vmm/precopy`.
+`TestSmallRoundTakesTheChannelsOnlyOnAContendedLink` in `internal/vmm/pages`, and `TestOnlyALongStallAtTheThrottleLimitRefusesAGuest` in `internal/vmm/precopy`.
