@@ -58,7 +58,8 @@ def check_rebuilds(history: History, failure_ns: int, findings: Findings, wiped_
     """
     vote_times_ns = []
     for key, records in history.segments.items():
-        last_version = max(record.config_version for record in records)
+        # Voters record only writes and new fences, so a move that begins after the last of those has only its learner's record.
+        last_version = max((record.config_version for record in records if record.is_voting), default=0)
         votes = [record for record in records if record.config_version == last_version and record.is_voting]
         votes = [record for record in votes if record.node != wiped_node or record.joined_version > 1]
         if len({record.node for record in votes if record.time_ns > failure_ns}) < REPLICA_COUNT:

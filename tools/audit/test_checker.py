@@ -98,6 +98,14 @@ class ReplicaTest(unittest.TestCase):
         check_rebuilds(History(segments={("disk", 0): records}), 0, findings)
         self.assertEqual(set(findings.counts), {"unfinished_rebuild"})
 
+    def test_move_that_begins_after_the_last_write_keeps_the_previous_verdict(self) -> None:
+        learner = make_record(3, "d", (1, 1), version=3)._replace(joined_version=3, is_voting=False)
+        for voters, expected in (("abc", set[str]()), ("ab", {"unfinished_rebuild"})):
+            records = [make_record(2, node, (1, 1), version=2)._replace(joined_version=2) for node in voters]
+            findings = Findings()
+            check_rebuilds(History(segments={("disk", 0): [*records, learner]}), 0, findings)
+            self.assertEqual(set(findings.counts), expected)
+
     def test_completed_write_needs_two_voters_of_one_configuration(self) -> None:
         write = make_write("a", 1, 2)
         write.start_ns, write.end_ns = 10, 20
