@@ -148,3 +148,38 @@ func TestNamedFileOfAKilledWriterIsRemovedByTheNextOne(t *testing.T) {
 		require.FileExists(t, path)
 	}
 }
+
+// requireFileIsKept writes an unlocked file with name in directory, and runs the next writer there.
+func requireFileIsKept(t *testing.T, directory, name string) {
+	path := filepath.Join(directory, name)
+	require.NoError(t, os.WriteFile(path, []byte("partial"), 0o600))
+	next, err := createNamedFile(filepath.Join(directory, "next"))
+	require.NoError(t, err)
+	next.discard()
+	require.FileExists(t, path)
+}
+
+func TestUsersCopyOfANamedFileIsKept(t *testing.T) {
+	directory := t.TempDir()
+	pending, err := createNamedFile(filepath.Join(directory, "export"))
+	require.NoError(t, err)
+	pending.discard()
+	requireFileIsKept(t, directory, filepath.Base(pending.temporaryPath)+".bak")
+}
+
+// Two FUSE mounts of one directory have different devices, and do not share their locks.
+func TestNamedFileOfAWriterOnAnotherDeviceIsKept(t *testing.T) {
+	const otherDirectory = "/dev/shm"
+	directory := t.TempDir()
+	var status, otherStatus syscall.Stat_t
+	require.NoError(t, syscall.Stat(directory, &status))
+	pending, err := createNamedFile(otherDirectory + "/export")
+	if err == nil {
+		pending.discard()
+		err = syscall.Stat(otherDirectory, &otherStatus)
+	}
+	if err != nil || status.Dev == otherStatus.Dev {
+		t.Skipf("the test needs a writable %s on another device than %s: %v", otherDirectory, directory, err)
+	}
+	requireFileIsKept(t, directory, filepath.Base(pending.temporaryPath))
+}

@@ -1,11 +1,13 @@
 package atomicfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,17 +38,30 @@ func createPendingFile(path string) (*pendingFile, error) {
 	return &pendingFile{File: os.NewFile(uintptr(descriptor), path)}, nil
 }
 
-// createNamedFile locks the file until it is closed. It first removes those that killed processes of this machine have left in the directory.
+// getPartialPrefix names the writers whose locks in directory are visible: those of this kernel and this
+// mounted file system. NFS with nolock hides the locks of another machine, and FUSE those of another mount.
+func getPartialPrefix(directory string) (string, error) {
+	hostname, hostnameErr := os.Hostname()
+	info, statErr := os.Stat(directory)
+	if err := cmp.Or(hostnameErr, statErr); err != nil {
+		return "", err
+	}
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without /proc, only hostname identifies the machine.
+	scope := fmt.Appendf(nil, "%s %s %d", hostname, bootID, info.Sys().(*syscall.Stat_t).Dev)
+	return fmt.Sprintf("%spartial-%08x-", temporaryPrefix, crc32.ChecksumIEEE(scope)), nil
+}
+
+// createNamedFile locks the file until it is closed. It first removes those that killed processes with the same prefix have left in the directory.
 func createNamedFile(path string) (*pendingFile, error) {
-	// The locks of another machine may be invisible, as on NFS with nolock.
-	hostname, err := os.Hostname()
+	directory := getDirectory(path)
+	prefix, err := getPartialPrefix(directory)
 	if err != nil {
 		return nil, err
 	}
-	directory, prefix := getDirectory(path), fmt.Sprintf("%spartial-%08x-", temporaryPrefix, crc32.ChecksumIEEE([]byte(hostname)))
 	entries, _ := os.ReadDir(directory) // A writer need not be able to list it.
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefix) && entry.Type().IsRegular() {
+		// os.CreateTemp appends only digits, so another suffix is that of a user's copy.
+		if suffix, hasPrefix := strings.CutPrefix(entry.Name(), prefix); hasPrefix && strings.Trim(suffix, "0123456789") == "" && entry.Type().IsRegular() {
 			removeAbandonedFile(directory + "/" + entry.Name())
 		}
 	}
