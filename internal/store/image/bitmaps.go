@@ -39,6 +39,15 @@ func (l leakedClusters) removeRange(offset, length uint64) error {
 // checkQCOW2Leaks requires that the leaks in the report of `qemu-img check` are exactly the clusters of the file's dropped bitmaps.
 func checkQCOW2Leaks(s *Source, header, report []byte) error {
 	leaks := leakedClusters{clusterBytes: 1 << binary.BigEndian.Uint32(header[20:]), indexes: map[uint64]bool{}}
+	firstCluster, err := s.readPadded(0, int(leaks.clusterBytes))
+	if err != nil {
+		return err
+	}
+	// This precedes the parsing of report, which has a line for each cluster of the disk if the L1 table is zeroed.
+	extension := findQCOW2Extension(firstCluster, qcow2BitmapsExtension)
+	if len(extension) < 24 {
+		return errLeakedClusters
+	}
 	for _, match := range leakedClusterPattern.FindAllSubmatch(report, -1) {
 		index, err := strconv.ParseUint(string(match[1]), 10, 64)
 		if err != nil || string(match[2]) != "1" || string(match[3]) != "0" {
@@ -46,12 +55,7 @@ func checkQCOW2Leaks(s *Source, header, report []byte) error {
 		}
 		leaks.indexes[index] = true
 	}
-	firstCluster, err := s.readPadded(0, int(leaks.clusterBytes))
-	if err != nil {
-		return err
-	}
-	extension := findQCOW2Extension(firstCluster, qcow2BitmapsExtension)
-	if len(extension) < 24 || len(leaks.indexes) == 0 {
+	if len(leaks.indexes) == 0 {
 		return errLeakedClusters
 	}
 	offset, directoryBytes := binary.BigEndian.Uint64(extension[16:]), binary.BigEndian.Uint64(extension[8:])

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"drainless/internal/rpc/vdisk"
+	"drainless/internal/testing/knownissue"
 )
 
 // createRawImage writes disk.raw in a new working directory, and returns its contents.
@@ -257,6 +258,41 @@ func TestOnlyTheLeaksOfDroppedBitmapsAreAccepted(t *testing.T) {
 		zeroSecondL2Entry(t, "disk.qcow2")
 		requireRefusal(t, "disk.qcow2", "no table refers to")
 	}
+}
+
+// QEMU removes the extension that names the dropped bitmaps when it opens the file for writing.
+func TestAmendedImageIsImportedAfterAWrite(t *testing.T) {
+	t.Chdir(t.TempDir())
+	expected := bytes.Repeat([]byte{7}, 1<<20)
+	writeFile(t, "disk.raw", expected)
+	runQEMUImage(t, "create -f qcow2 disk.qcow2 1M")
+	runQEMUImage(t, "bitmap --add disk.qcow2 first")
+	runQEMUImage(t, "amend -o compat=0.10 disk.qcow2")
+	runQEMUImage(t, "convert -n -f raw -O qcow2 disk.raw disk.qcow2")
+	contents, err := readSource(t, "disk.qcow2")
+	if err != nil {
+		require.ErrorIs(t, err, errLeakedClusters)
+	} else {
+		require.True(t, bytes.Equal(expected, contents))
+	}
+	knownissue.ExpectFailure(t, "amended-qcow2-is-refused", err)
+}
+
+// A zeroed L1 table leaks every cluster of the disk.
+func TestLeaksOfAFileWithoutBitmapsAreNotParsed(t *testing.T) {
+	const leakCount = 1000
+	t.Chdir(t.TempDir())
+	runQEMUImage(t, "create -f qcow2 disk.qcow2 1M")
+	header, err := os.ReadFile("disk.qcow2")
+	require.NoError(t, err)
+	file, err := os.Open("disk.qcow2")
+	require.NoError(t, err)
+	defer file.Close()
+	source := &Source{File: file, SizeBytes: int64(len(header))}
+	report := bytes.Repeat([]byte("Leaked cluster 5 refcount=1 reference=0\n"), leakCount)
+	allocationCount := testing.AllocsPerRun(1, func() { err = checkQCOW2Leaks(source, header, report) })
+	require.ErrorIs(t, err, errLeakedClusters)
+	require.Less(t, allocationCount, float64(leakCount))
 }
 
 // A writer that dies between a cluster's data and its table entry leaves the same bytes as the loss of that entry.

@@ -8,6 +8,8 @@
 
 **What no rule can fix.** A writer that dies after a cluster's data and reference count, and before its table entry, leaves an intact file. It has the same bytes as one in which the write had completed and the entry was zeroed later, so whatever accepts the first imports zeros for the second. Those files, and any leak in QED, stay refused, with the conversion that drops the leak.
 
-**Cost.** Only a file with leaks is examined.
+**Still open.** A second tester (a model) found that QEMU removes that extension when it opens the amended file for writing. The file is then refused as before, in all 172 random cases. Only the contents of its leaked clusters could tell them from lost data, and a guest chooses those, so no attempt was made. `TestAmendedImageIsImportedAfterAWrite` is expected to fail, as `amended-qcow2-is-refused`.
+
+**Cost.** Only a file with leaks is examined. At first every leak was parsed before the extension was looked up, so the refusal of a 128 GiB file with a zeroed L1 table took 9.9 s of CPU time and 625 MiB, against 1.6 s and 368 MiB. Now only a file with that extension pays this (`TestLeaksOfAFileWithoutBitmapsAreNotParsed`).
 
 **Test.** `TestOnlyTheLeaksOfDroppedBitmapsAreAccepted` and `TestLeakOfACrashedWriterIsRefusedLikeAZeroedEntry`. They replace an expected failure whose leak was of the second kind.
