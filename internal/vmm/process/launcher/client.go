@@ -60,6 +60,10 @@ type request struct {
 // replyTimeout is the silence after which the helper is replaced.
 const replyTimeout = 5 * time.Second
 
+// cancellationDelay is how long a canceled start still waits for the reply. It keeps a working
+// helper alive, since its replacement cannot answer package presence for the earlier processes.
+const cancellationDelay = time.Second
+
 // ErrNoReply means that the process may have started.
 var ErrNoReply = errors.New("no reply from " + helperName)
 
@@ -119,17 +123,18 @@ func callHelper(ctx context.Context, message, rights []byte) error {
 	return err
 }
 
-// exchangeMessages ends the helper unless it replies within replyTimeout and before ctx ends.
+// exchangeMessages ends the helper unless it replies within replyTimeout, and within cancellationDelay of the end of ctx.
 func exchangeMessages(ctx context.Context, message, rights []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	replyCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), replyTimeout)
 	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(cancellationDelay, cancel) })()
 	if helper.socket == nil {
 		if err := startHelper(); err != nil {
 			return fmt.Errorf("start %s: %w", helperName, err)
 		}
 	}
 	process := helper.process
-	cancelKill := context.AfterFunc(ctx, func() { _ = process.Kill() }) // It fails only if the helper has exited.
+	cancelKill := context.AfterFunc(replyCtx, func() { _ = process.Kill() }) // It fails only if the helper has exited.
 	var reply [4]byte
 	_, _, err := helper.socket.WriteMsgUnix(message, rights, nil)
 	if err == nil {
@@ -137,7 +142,7 @@ func exchangeMessages(ctx context.Context, message, rights []byte) error {
 	}
 	if !cancelKill() || err != nil {
 		stopHelper()
-		return newNoReplyError(ctx.Err(), err)
+		return newNoReplyError(cmp.Or(ctx.Err(), replyCtx.Err()), err)
 	}
 	if errno := binary.NativeEndian.Uint32(reply[:]); errno != 0 {
 		return startError{unix.Errno(errno)}

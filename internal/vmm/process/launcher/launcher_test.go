@@ -90,3 +90,23 @@ func TestHelperLeadsAProcessGroup(t *testing.T) {
 	pid, groupID, _ := strings.Cut(runScript(t, "", "cut -d ' ' -f 1,5 /proc/$PPID/stat"), " ")
 	require.Equal(t, pid, groupID)
 }
+
+// Only the parent of the earlier processes can answer package presence for them.
+func TestCanceledStartKeepsTheHelper(t *testing.T) {
+	const maxAttemptCount = 5 // A busy machine can delay the helper beyond cancellationDelay.
+	for range maxAttemptCount {
+		pid := signalHelper(t, unix.SIGSTOP)
+		require.NoError(t, unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED|unix.WNOWAIT, nil))
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		context.AfterFunc(ctx, func() {
+			time.Sleep(50 * time.Millisecond)
+			_ = unix.Kill(pid, unix.SIGCONT) // It fails if the helper was replaced.
+		})
+		err := Start(ctx, Command{Arguments: []string{"/bin/true"}}, nil)
+		cancel()
+		if runScript(t, "", "echo $PPID") == strconv.Itoa(pid) && err == nil {
+			return
+		}
+	}
+	t.Fatalf("none of %d canceled starts was completed by its helper", maxAttemptCount)
+}
