@@ -120,6 +120,19 @@ func TestAgentIsRefusedWhileGuestsOfItsDeletedRuntimeDirectoryRun(t *testing.T) 
 	c.waitForState("db", stateLost)
 }
 
+// host-1 has no VM, so no confirmation waits for the store nodes to report its silence.
+func TestRevokedAgentIsNotConfirmedDown(t *testing.T) {
+	c := startCluster(t, cluster.Config{})
+	c.waitForConnection("host-1", true)
+	c.runLine("pki revoke host host-1")
+	c.waitForConnection("host-1", false)
+	c.WaitUntil("the controller refuses the host", func() bool { return c.GetStatus().RefusedNodeCount == 1 })
+	c.requireFailure("host confirm-down host-1", "its agent answers at .*, with a revoked certificate")
+
+	c.powerOffHost("host-1")
+	c.runLine("host confirm-down host-1")
+}
+
 func TestAgentOnAnotherMachineNeedsAnOperator(t *testing.T) {
 	c := startCluster(t, cluster.Config{})
 	c.powerOffHost("host-0")

@@ -25,7 +25,7 @@ func (s *Service) checkHostAddress(ctx context.Context, hostName, address string
 	hasGuests := make(chan bool, 1)
 	go func() { hasGuests <- presence.Probe(ctx, address, hostName) }()
 	agentResult := make(chan error, 1)
-	go func() { agentResult <- s.checkAgentUnreachable(ctx, hostName, address) }()
+	go func() { agentResult <- s.checkAgentUnreachable(ctx, hostName, address, false) }()
 	hasConnected, err := s.checkAgentNotFrozen(ctx, hostName, address)
 	if err := cmp.Or(err, <-agentResult); err != nil {
 		return err
@@ -37,19 +37,33 @@ func (s *Service) checkHostAddress(ctx context.Context, hostName, address string
 	return ctx.Err()
 }
 
+// checkRefusedHostAddress is checkHostAddress for an address at which a refused process of another boot may listen.
+func (s *Service) checkRefusedHostAddress(ctx context.Context, hostName, address string) error {
+	if presence.Probe(ctx, address, hostName) {
+		return newRunningGuestsError(hostName)
+	}
+	return s.checkAgentUnreachable(ctx, hostName, address, true)
+}
+
 func newRunningGuestsError(hostName string) error {
 	return apicall.NewStateError("host %s is not down: its guests still run without their agent; start the agent, or power the host off first", hostName)
 }
 
 // checkAgentUnreachable fails if the host's agent accepts a connection like one from another host.
-func (s *Service) checkAgentUnreachable(ctx context.Context, hostName, address string) error {
+// With allowsValidCertificate it fails only for a revoked agent, whose guests no other check can notice.
+func (s *Service) checkAgentUnreachable(ctx context.Context, hostName, address string, allowsValidCertificate bool) error {
 	dialCtx, cancel := context.WithTimeout(ctx, agentHandshakeTimeout)
 	defer cancel()
 	connection, err := s.Transport.Dial(dialCtx, address, pki.RoleHost, hostName)
-	if err != nil {
+	if errors.Is(err, pki.ErrRevoked) {
+		return apicall.NewStateError("host %s is not down: its agent answers at %s, with a revoked certificate; give it a new one, or power it off first", hostName, address)
+	} else if err != nil {
 		return ctx.Err()
 	}
 	defer connection.Close()
+	if allowsValidCertificate {
+		return nil
+	}
 	return apicall.NewStateError("host %s is not down: its agent answers at %s; restore its connection to the controllers, or power it off first", hostName, address)
 }
 

@@ -14,7 +14,6 @@ import (
 	"drainless/internal/controller/core"
 	"drainless/internal/controller/core/apicall"
 	"drainless/internal/controller/etcd"
-	"drainless/internal/platform/presence"
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/transport"
 )
@@ -157,10 +156,8 @@ func (s *Service) ConfirmHostDown(ctx context.Context, request *apiv1.ConfirmHos
 	case err != nil || silent.HandoffAddress == "":
 	case silent.Refusal == "":
 		err = s.checkHostAddress(ctx, request.Name, silent.HandoffAddress)
-	case presence.Probe(ctx, silent.HandoffAddress, request.Name):
-		err = newRunningGuestsError(request.Name)
 	default:
-		err = ctx.Err()
+		err = s.checkRefusedHostAddress(ctx, request.Name, silent.HandoffAddress)
 	}
 	if err != nil {
 		return nil, err
