@@ -275,6 +275,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`disk clone` reported another disk's success](bugs/images/clone-reports-other-disk.md)
 - [A completed import stayed incomplete after a restore](bugs/images/completed-import-stays-incomplete.md)
 - [A completed import or restore exited with 1](bugs/images/completed-restore-exits-with-one.md)
+- [An export deleted a running export's file, and a user's copy of a partial one](bugs/images/export-deletes-other-files.md)
 - [An export of a half-imported disk replaced a good image](bugs/images/export-of-incomplete-disk-replaces-image.md)
 - [Commands could write no file without /proc](bugs/images/files-need-proc.md)
 - [An image that changed during its import gave a corrupt disk](bugs/images/image-changed-during-import.md)
@@ -625,6 +626,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 
 ## bugs/testing
 
+- [The audit took a late rebalance for an unfinished rebuild](bugs/testing/audit-takes-late-move-for-unfinished-rebuild.md)
 - [Both fleet benchmarks had stopped working](bugs/testing/fleet-benchmark-had-unsigned-segments.md)
 - [A launcher still answered after a test's power-off](bugs/testing/launcher-answers-after-power-off.md)
 - [CI's libvirt test needed only one pending request](bugs/testing/libvirt-short-form-lacks-full-queues.md)
@@ -646,6 +648,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A host whose agent died during `host confirm-down` was confirmed while its guests ran](bugs/waves/agent-dies-during-confirmation.md)
 - [An agent's restart turned a stall from before the wave into a halt](bugs/waves/agent-restart-repeats-old-stall.md)
 - [A handoff at a barrier waits for a leader](bugs/waves/barrier-waits-for-a-leader.md)
+- [A canceled start killed the launcher, which hid the host's guests](bugs/waves/cancelled-start-kills-launcher.md)
 - [`host drain` waited for ever for a host that was confirmed down under an earlier leader](bugs/waves/confirmed-host-blocks-drain-after-failover.md)
 - [The reboot of a controller or store node did not count](bugs/waves/controller-reboot-is-not-counted.md)
 - [A retry ended an operator's cordon](bugs/waves/cordon-forgotten-by-retry.md)
@@ -734,6 +737,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A retried wave exited with 1 and tried no proof](bugs/waves/retried-wave-skips-final-proof.md)
 - [A retry deadlocked a wave over shared machines](bugs/waves/retry-fails-healthy-host.md)
 - [A retry ran the hook of a removed host](bugs/waves/retry-runs-hook-for-removed-host.md)
+- [A revoked agent was confirmed down while it ran](bugs/waves/revoked-agent-hides-guests.md)
 - [A rollout ignored the crash of a host of an earlier wave](bugs/waves/rollout-ignores-crashed-host.md)
 - [A host was safe before its VMMs had exited](bugs/waves/safe-before-vmm-exit.md)
 - [A host that was powered off as safe to reboot blocked cold starts](bugs/waves/safe-host-blocks-cold-starts.md)
@@ -922,6 +926,8 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [What the fixes of release 0.5.0 cost](measurements/cost-of-the-0.5.0-fixes.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [What the fixes of release 0.3.0 cost](measurements/costs-of-0.3.0.md)
+- [The final test of clients and connectors](measurements/final-test-of-clients.md)
+- [The final test of the core](measurements/final-test-of-core.md)
 - [The last test of the operator's tools](measurements/final-test-of-operator-tools.md)
 - [The first steps for line rate and storms](measurements/first-speed-steps.md)
 - [Does a large fleet's leader keep its term in an outage?](measurements/fleet-outages.md)
@@ -971,4 +977,5 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Where the time goes](measurements/time-breakdown.md)
 - [Three leads in verification and repair](measurements/verification-leads.md)
 - [Leads about waves and VMs that needed no change](measurements/wave-leads.md)
+- [The random wave test after durable permits](measurements/wave-seeds-after-durable-permits.md)
 - [What a wave adds on separate machines](measurements/wave-share.md)

@@ -13,6 +13,19 @@ All runs of `fleetbench` had five real controllers and simulated nodes on one ma
 | `dead-stores`, one run | No term ended in the two minutes until 30,523 of 5,002,599 segments were rebuilt. The simulator then could not bring the nodes back, which was its own bug, and the run was stopped. |
 | `power-cut`, one run at 09da26d2 | Only the confirmation ended a term, as it must. It took 248 s, of which 166 had no serving leader, and all nodes were connected after 286 s. The run was stopped 224 s after `vm start-lost`, with 48,929 of 600,012 VMs running and about 300 more each second. The slowest answer meanwhile took 3.8 s. |
 
+## A failover in a wave
+
+`fleetbench -steps failover -time-scale 20` kills the leader twice in a wave over 3,000 of 40,000 hosts. Three runs of each commit alternated on an idle machine. No finished run lost or duplicated a VM.
+
+| Seconds | 49cfade5 | 1fa674e0 |
+|---|---|---|
+| From each kill to the next pre-copy | 5.6, 6.9; no result; 5.9, 6.0 | 3.7, 3.7; 4.5, 6.8; 6.0, 5.1 |
+| Of which until the first new attempt | | 3.2, 3.6; 3.7, 6.3; 5.4, 4.0 |
+| From the second kill to every store node's report | 44, no result, 49 | 53, 58, 54 |
+
+In the release's second run, four controllers exited after the second kill, and the wave halted. Their logs were not kept.
+A new leader first answered after 3.4 and 3.6 s, where that was recorded, so the goal of 3 s is missed before any host has reconnected. The rest was not traced.
+
 ## On a starved machine
 
 Others used the machine at the same time. Each row is one run, before the two fixes above.
