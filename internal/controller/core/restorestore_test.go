@@ -277,13 +277,14 @@ func recoverTwiceFromAnEarlierRelease(t *testing.T, hostFeatures []string) error
 			hello.Features = hostFeatures
 		}
 	}
+	isHostUpgraded := slices.Contains(hostFeatures, feature.RecoveryTimes.Name)
 	for index, survivor := range c.Stores[:2] {
 		if !c.Hosts[0].IsUp() {
 			c.Hosts[0].Start()
 		}
 		restoreWithOnly(c, backup, survivor)
 		c.AddStores(2)
-		if !slices.Contains(hostFeatures, feature.RecoveryTimes.Name) {
+		if !isHostUpgraded {
 			request := &apiv1.RecoverDiskRequest{Name: "data"}
 			c.Sleep(time.Second)
 			request.ConfirmationCode = coretest.MustCall(c, (*core.Core).RecoverDisk, request).ConfirmationCode
@@ -296,6 +297,7 @@ func recoverTwiceFromAnEarlierRelease(t *testing.T, hostFeatures []string) error
 			c.Sleep(time.Second)
 		}
 	}
+	require.Equal(t, isHostUpgraded, c.Term.Core.GetClusterStatus().ConnectedHostCount == 1)
 	return checkSecondRecoveryAfterReturn(c)
 }
 
