@@ -21,4 +21,4 @@ A safe fix lets a replica keep its vote across a change of the node's incarnatio
 
 **Tests.** `TestReturnedDirectoryKeepsItsIncarnationOnlyWhileASegmentNeedsIt` and `TestReturnedDirectoryKeepsAVoteThatRestoredRecordsLack` have the controller's rule. `TestOldPositionKeepsAVoterThatWasRebuiltUnderANewIncarnation` scripts the history with it, and `TestOldPositionKeepsAVoterThatWasRebuiltUnderItsOldIncarnation` is expected to fail.
 
-**Simulation.** 161,496 handoffs from seed 93000000 had one failure. The fix changes the course of seed 93000735, which passed before. Its segment is healthy again, and then stalls as in `forgotten-start-supersedes-running-owner`: a voter is wiped, a second restarts after a false `host confirm-down`, and a restore lets that host keep its VM. That cause was read from the trace.
+**Simulation.** 161,496 handoffs from seed 93000000 had one failure. The fix changes the course of seed 93000735, which passed before. Its segment is healthy again, and then stalls as in `forgotten-start-supersedes-running-owner`: a voter is wiped, a second restarts after a false `host confirm-down`, and a restore lets that host keep its VM. A build that lowers every superseded grant has the same trace until the restored records admit that voter, and then passes.

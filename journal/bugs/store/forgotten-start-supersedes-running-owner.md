@@ -1,6 +1,6 @@
 # A store node refuses the position of a wrongly confirmed host that keeps its VM (open)
 
-**Found by** seed 82045682 of the simulation at f23da274, and traced by a model tester. It was not tried on real processes.
+**Found by** seed 82045682 of the simulation at f23da274, and traced by a model tester. Seed 93000735 shows it since c75ff6c3. It was not tried on real processes.
 
 **Symptom.** A running host was confirmed down, and `vm start` got a grant that never fenced. One voter was wiped, and the others lost power. The host returned, the records were restored, and the old copy stayed the owner. It stalled, and `vm show` advised `store abandon`.
 
