@@ -183,6 +183,36 @@ func TestRestoreKeepsThePermitOfAMachineWithoutAnAgent(t *testing.T) {
 	}
 }
 
+// No record has the wave of such a permit, so the next leader knows only its claim.
+func TestAdoptedHookOfAMachineWithoutAnAgentEndsAfterAFailover(t *testing.T) {
+	for _, failure := range []string{"", "exit status 1"} {
+		c := coretest.NewCluster(t, 1, 1, 3)
+		c.Stores[2].Origin = &nodepb.Origin{MachineId: "store-machine"}
+		c.DisconnectStore(c.Stores[2])
+		c.Sleep(time.Second)
+		backup := c.TakeMarkedBackup()
+		c.StartWave(coretest.NewHookPolicy(1), "store-2")
+		c.WaitForPhase(coretest.HostSafe)
+		request := &apiv1.AcknowledgePatchRequest{Id: c.GetWave().Id, Names: []string{"store-2"}, ClaimId: 8, Failure: failure, MayHaveOrderedReboot: true}
+		require.Len(t, c.ClaimHosts(7), 1)
+		c.Sleep(time.Second)
+		c.RestoreEtcd(backup)
+		c.Sleep(10 * time.Second)
+		c.RestartController(0)
+		c.Sleep(10 * time.Second)
+
+		acknowledge := coretest.AsQuery((*core.Core).AcknowledgePatch)
+		coretest.RequireRefusal(c, acknowledge, request, codes.FailedPrecondition, "no longer, in the wave")
+		request.RequestId, request.ClaimId = 0, 7
+		coretest.MustCall(c, acknowledge, request)
+		require.Contains(t, c.GetStore("store-2").Problem, "may reboot")
+		c.Stores[2].Kill()
+		c.Stores[2].Start()
+		c.Sleep(10 * time.Second)
+		c.UncordonHosts("store-2")
+	}
+}
+
 func TestRestoreKeepsThePermitOfAControllersMachine(t *testing.T) {
 	for _, isInBackup := range []bool{true, false} {
 		c := coretest.NewSharedCluster(t, 1, 1, 3)

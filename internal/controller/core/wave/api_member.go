@@ -123,6 +123,8 @@ func (s *Scheduler) checkAcknowledgement(h *Host, request *apiv1.AcknowledgePatc
 	permit := h.GetPermit()
 	isPatching := permit.MayBePatching() || s.findPatchingMember(h) != nil || permit.IsSecondReboot || permit.MayHaveOrderedReboot && request.Failure != "" ||
 		permit.IsRebootPending && request.IsRebootCancelled
+	// An agentless host that is in no recorded wave has no record for the wave of an adopted permit.
+	isIdentifiedByClaim := h.Maintenance.GetWaveId() == 0 && request.ClaimId != 0 && request.ClaimId == permit.HookClaimID
 	switch {
 	case request.IsRebootCancelled && request.MayHaveOrderedReboot:
 		return apicall.NewInvalidError("is_reboot_cancelled and may_have_ordered_reboot exclude each other")
@@ -132,7 +134,7 @@ func (s *Scheduler) checkAcknowledgement(h *Host, request *apiv1.AcknowledgePatc
 		return apicall.NewStateError("host %s has not been reported safe to reboot", h.Name)
 	case s.repeatsAcknowledgement(h, request) && !h.hasEndedHook():
 		return apicall.NewStateError("host %s waits for the reboot of an earlier patch; pass --no-reboot if none will come, or --reboot-follows if one is ordered", h.Name)
-	case !isPatching || request.Id != 0 && request.Id != h.Maintenance.GetWaveId():
+	case !isPatching || request.Id != 0 && request.Id != h.Maintenance.GetWaveId() && !isIdentifiedByClaim:
 		return apicall.NewStateError("host %s is not, or no longer, in the wave", h.Name)
 	case request.ClaimId != 0 && request.ClaimId != permit.HookClaimID:
 		return apicall.NewStateError("claim %s of host %s has already ended", text.FormatID(request.ClaimId), h.Name)
