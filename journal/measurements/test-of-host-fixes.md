@@ -1,23 +1,20 @@
-# A test of the fixes to hosts: launchers, confirmations, late mounts and record rebuilds
+# The test of the fixes of `host confirm-down` and of reboot permits
 
-A model tester ran real processes with stand-in guests, on a busy machine.
+A tester (a model) who had not written them ran the daemons as separate processes for 30 minutes, on four CPUs of a busy machine. All guests were stand-ins.
 
-**Found and fixed.** [The rebuild of a record that is no file](../bugs/agent/full-directory-blocks-record-rebuild.md), three ways to confirm a host down beside its guests ([a second address](../bugs/waves/second-address-hides-guests.md), [a group signal](../bugs/waves/group-signal-ends-launcher.md), [an agent's death during the check](../bugs/waves/agent-dies-during-confirmation.md)), [a false outage of new disks](../bugs/controller/new-disk-reports-no-quorum.md), and in the simulation [a repeated cut](../bugs/store/repeated-cut-deletes-snapshot.md).
+**Found and fixed.** Two finds let a false confirmation pass, after which a VM ran twice: [a revoked agent](../bugs/waves/revoked-agent-hides-guests.md) and [a canceled start](../bugs/waves/cancelled-start-kills-launcher.md).
+The third is [a hook whose end was refused](../bugs/waves/failover-refuses-adopted-hook.md). The tester wrote the fixes, and no other tester has had them.
 
-**Held.**
+| What ran | Result |
+|---|---|
+| Eight dead hosts: plain, with a dual-stack or unresolvable name, revoked, replaced with the old or a new certificate, and with another host's agent or launcher at the address | Each was confirmed within 2 s and its VM started, before and after these fixes. A cluster with nodes of 0.4.0 passed before them. |
+| Five waves whose patch was the upgrade from 0.4.0 | Each exited with 0. |
+| Ten runs of waves over hosts, store nodes and controllers, a restore, and the waves again; some beside 0.4.0, with failovers or with crashes during hooks | Every wave exited with 0, no ended permit returned, and `check` found nothing. |
+| Eight restores during the hook of a host, a store node or a controller, some with a reboot or a failover | The permit stayed, and no second machine of the quorum got a hook. Three showed the refused end. |
+| The 35 earlier scripts on waves, before these fixes, and seven on confirmations and removed controllers, after them | All passed. |
 
-- After an upgrade from 0.4.0, two reloads and two restarts, each launcher ended with its last guest, and used 1.5 MB of private memory until then.
-- `cluster down`, also of a cluster of 0.4.0, and a kill of the supervisor left no process or port.
-- Hosts without guests were confirmed down beside other hosts' launchers, also on one port of different addresses, with IPv4 and IPv6.
-- `make test-systemd` passed.
-- Daemons waited for a late `vmm-path`, survived SIGHUP, and ended at SIGTERM while they waited. A reload and `--dry-run` failed at once.
+**Changed tests.** The two expected failures of `machine/restore_test.go` became assertions that are at least as strict. The other changes only add assertions.
 
-**Limits seen.** After a reload that changes the `listen` port, the earlier guests are not noticed, which the runbook says. With a settings file, a mistyped `--restore-from` waits with a warning too.
+**Leads, only read.** A launcher that is replaced after 5 s without a reply still hides its guests. A state directory that moves to a new cluster with an open permit cordons its host there.
 
-**Changed tests.** The confirmation tests of test/handoff, membership.txtar and `TestDamagedRecordIsRebuiltWithoutAFreeInode` are as strict as before. The expected failure for an isolated host now stops at the false confirmation, and no longer counts the VM's processes.
-
-**Not tried.** Launchers of libvirt domains, a firewall that drops UDP, and the audit.
-
-**Earlier bugs' scripts.** `restore-shared-grant-counter-hides-user` takes any successful `vm delete --delete-disks` for a loss. The running VM's record now has that disk, so only the other one is deleted, and a copy that checks the disk and its guest passes. `cold-start-does-not-fence-detaching-disk` passes once the host is cut off from all store nodes. `k25-sigcont-before-kill` timed out in its setup, and was not traced.
-
-**Lead.** Once, at a load above 100 and with an external etcd, `vm create --attach` after `vm delete --force` was still starting after 40 s. A rerun passed, and so did 198 rounds with the embedded etcd.
+**Not tested.** QEMU and libvirt guests, systemd's `StateDirectory` itself, an external etcd, and a dead address that drops packets.
