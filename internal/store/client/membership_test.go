@@ -203,3 +203,19 @@ func TestRequestThatOutlivesItsConnectionsHasNoQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestStallNamesThePathMTUWhileEchoesAreLost(t *testing.T) {
+	h := newHarness(t)
+	a := h.attach(newTestConfig(1, 1, 1))
+	h.start(a).Submit(newWrites(1, 1))
+	h.now += stallThreshold
+	for _, link := range h.links {
+		link.endpoint.SetConnected(false)
+		link.endpoint.(wire.EchoObserver).SetEchoLost(true)
+	}
+	h.links[1].endpoint.(wire.EchoObserver).SetEchoLost(false)
+	h.links[2].endpoint.SetConnected(true)
+	stall, _ := a.GetStall()
+	require.Equal(t, "no quorum: segment 0 waits for 0 (connects, but returns no echo; check the path MTU), 1 (unreachable), "+
+		"2 (no answer, even after a reconnect; check the path MTU)", stall.String())
+}

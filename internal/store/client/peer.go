@@ -38,6 +38,8 @@ type peer struct {
 	pooledCost atomic.Int64
 	// echoExpiryTime is the time.Duration until which the latest answered echo counts for RenewProbe.
 	echoExpiryTime atomic.Int64
+	// isEchoLost is true while the link is down only for lack of an echo.
+	isEchoLost atomic.Bool
 	// replyTime is the time.Duration at which a session last got a reply from the node.
 	replyTime atomic.Int64
 	// repetitionBudget is earned by replies, and spent by resendIfLost.
@@ -105,6 +107,7 @@ func (p *peer) SetConnected(isConnected bool) {
 	state := linkDown
 	if isConnected {
 		state = linkUp
+		p.isEchoLost.Store(false)
 	}
 	p.echoExpiryTime.Store(0)
 	p.mutex.Lock()
@@ -123,6 +126,9 @@ func (p *peer) SetConnected(isConnected bool) {
 		l.attachment.unlockAndNotify(nil)
 	}
 }
+
+// SetEchoLost implements wire.EchoObserver.
+func (p *peer) SetEchoLost(isLost bool) { p.isEchoLost.Store(isLost) }
 
 // Receive implements wire.Endpoint.
 func (p *peer) Receive(replies []wire.Message) {

@@ -131,12 +131,14 @@ func (a *Attachment) explainWait(oldest wait, now time.Duration) Stall {
 		m := &seg.members[slot]
 		reason, detail := StallSlow, "no answer"
 		switch {
+		case m.lane.peer.isEchoLost.Load():
+			reason, detail = StallNoQuorum, "connects, but returns no echo; check the path MTU"
 		case m.lane.state != linkUp:
 			reason, detail = StallNoQuorum, "unreachable"
 		case now < m.refusal.expiryTime:
 			reason, detail = m.refusal.reason, fmt.Sprintf("%q", cmp.Or(m.refusal.detail, "unavailable"))
 		case m.lane.disconnectTime > oldest.startTime:
-			// A link that loses only large packets reconnects at once.
+			// A link that ends without a timeout reconnects without an echo.
 			reason, detail = StallNoQuorum, "no answer, even after a reconnect; check the path MTU"
 		}
 		slotsByReason[reason] |= 1 << slot

@@ -113,7 +113,11 @@ func (l *outgoingLink) maintain(ctx context.Context) {
 			logger.Warn("store link is down", "error", err)
 			isReportedDown = true
 		}
-		if l.needsEcho && errors.Is(err, errSilent) && !isEchoLossReported {
+		isEchoLost := l.needsEcho && errors.Is(err, errSilent)
+		if observer, isObserver := l.endpoint.(wire.EchoObserver); isObserver {
+			observer.SetEchoLost(isEchoLost)
+		}
+		if isEchoLost && !isEchoLossReported {
 			logger.Warn("store link connects, but returns no echo; check the path MTU", "echo_bytes", wire.EchoBlocks*vdisk.BlockBytes)
 			isEchoLossReported = true
 		}

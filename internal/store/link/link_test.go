@@ -68,6 +68,9 @@ type fixture struct {
 	// While losesEchoes is set, a full-size echo ends its connection and counts in lostEchoCount.
 	losesEchoes   atomic.Bool
 	lostEchoCount atomic.Int32
+	// While partitionsAtEcho is set, a full-size echo starts a partition.
+	partitionsAtEcho atomic.Bool
+	isEchoLost       atomic.Bool
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -97,6 +100,9 @@ func (f *fixture) serveStore(conn *Conn) {
 		for index := range requests {
 			request := &requests[index]
 			if request.Kind == wire.KindPing {
+				if f.partitionsAtEcho.Load() {
+					_ = f.partitionFromStore()
+				}
 				if f.losesEchoes.Load() && request.GetPayloadBytes() == wire.EchoBlocks*vdisk.BlockBytes {
 					f.lostEchoCount.Add(1)
 					conn.Close()
@@ -116,6 +122,12 @@ func (f *fixture) SetConnected(isConnected bool) {
 		f.connectCount.Add(1)
 	}
 	f.isConnected.Store(isConnected)
+}
+
+func (f *fixture) SetEchoLost(isLost bool) { f.isEchoLost.Store(isLost) }
+
+func (f *fixture) partitionFromStore() error {
+	return f.hostInjector.Apply(fault.Settings{Links: []fault.LinkFault{{Peer: "store-0", IsPartitioned: true}}})
 }
 
 func (f *fixture) Receive(replies []wire.Message) {
@@ -264,6 +276,18 @@ func TestLinkStaysDownAfterATimeoutUntilAnEchoReturns(t *testing.T) {
 	f.waitUntilConnected(t, true)
 	f.sendWrite(0, 1)
 	f.requireReplies(t, 1)
+}
+
+func TestEndpointLearnsOfALostEcho(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.partitionsAtEcho.Store(true)
+	require.NoError(t, f.partitionFromStore())
+	f.sendWrite(0, 1)
+	f.waitUntilConnected(t, false)
+	require.False(t, f.isEchoLost.Load(), "a timeout alone says nothing about the MTU")
+	require.NoError(t, f.hostInjector.Apply(fault.Settings{}))
+	require.Eventually(t, f.isEchoLost.Load, testTimeout, time.Millisecond)
 }
 
 func TestLinkRedialsUntilClosed(t *testing.T) {

@@ -30,6 +30,12 @@ type Endpoint interface {
 	Receive(replies []Message)
 }
 
+// EchoObserver is an Endpoint that reports why its link is down.
+type EchoObserver interface {
+	// SetEchoLost reports whether the latest attempt connected, but got no echo of EchoBlocks.
+	SetEchoLost(isLost bool)
+}
+
 // Link is the transport's side of an outgoing link. The state machine calls it
 // with locks held, so a method must neither block nor call the Endpoint.
 type Link interface {

@@ -6,7 +6,7 @@
 
 **Fix.** After a timeout, a link must exchange the probe's echo of 12 KiB on a connection of its own before it counts as up. The log names the path MTU. Links between store nodes do the same.
 
-**Cost.** One more handshake after each timeout. A node behind such a path no longer gets small requests between the timeouts.
+**Cost.** One more handshake after each timeout. A node behind such a path no longer gets small requests between the timeouts. So a guest whose requests all fit through such paths stays stalled after an unrelated cut, until they are repaired. On 0.4.0 it continued, but one 64 KiB write of any guest of that host stalled it there too.
 
 **Not covered.** The path shows only 6 s after a request has used it, so not while its guests are idle.
 
