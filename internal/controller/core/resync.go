@@ -17,13 +17,14 @@ func (c *Core) QueueAllObjects() {
 	c.scheduler.QueueOpenWaves()
 }
 
-// QueuePollingVMs makes the next Settle reconcile each VM that a scheduled poll would queue later.
+// QueuePollingVMs makes the next Settle reconcile each VM that a scheduled poll or retry would queue later.
 func (c *Core) QueuePollingVMs() {
 	for _, v := range c.vmsByName.Values() {
 		if c.vmPolls.IsScheduled(&v.poll) {
 			c.vmQueue.Push(v)
 		}
 	}
+	c.scheduler.QueueRetryingVMs()
 }
 
 // ObserveWrites passes each record to observe just before it is written.

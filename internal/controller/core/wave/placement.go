@@ -197,3 +197,12 @@ func (s *Scheduler) RequeueUnplacedVMs() {
 		s.unplacedVMs, s.isUnplacedRetryScheduled = nil, false
 	})
 }
+
+// QueueRetryingVMs queues the VMs for which RequeueUnplacedVMs has scheduled a retry. That retry stays scheduled.
+func (s *Scheduler) QueueRetryingVMs() {
+	if s.isUnplacedRetryScheduled {
+		for _, v := range s.unplacedVMs {
+			v.Queue()
+		}
+	}
+}
