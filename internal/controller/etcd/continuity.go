@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -89,6 +90,7 @@ func (m *ContinuityMonitor) followEndpoint(ctx context.Context, endpoint string)
 	// status is the last one that was read, and minRaftIndex is from the last one that has preceded an event.
 	var status *etcdserverpb.StatusResponse
 	var minRaftIndex uint64
+	var keyVersion int64
 	for responseCount := 0; ; responseCount++ {
 		response, err := watch.Recv()
 		if err != nil || response.Canceled {
@@ -107,6 +109,11 @@ func (m *ContinuityMonitor) followEndpoint(ctx context.Context, endpoint string)
 			})
 		}
 		for _, event := range response.Events {
+			// A Raft leader that has restarted sends a snapshot even for a short lag, and that can replace committed entries.
+			if event.Kv.Version <= keyVersion {
+				return fmt.Errorf("the version of the leader key has gone from %d to %d", keyVersion, event.Kv.Version)
+			}
+			keyVersion = event.Kv.Version
 			leadership, err := record.DecodeLeadership(event.Kv.Value)
 			if err != nil || leadership.Term == 0 || previous == nil || event.Kv.ModRevision <= previous.Revision {
 				continue

@@ -27,7 +27,7 @@ Each entry carries its leader's commit index. So the controller now releases a w
 The first two passed while the model let the member restart only once and keep its commit index. Waiting until the streams show a write on a majority was rejected: a leader that reaches only one member could then answer nothing.
 
 It doubles etcd's part of each write's latency if `--etcd-endpoints` has several members, and costs nothing with the embedded etcd. After a leader of 0.4.0, or two failovers in a row, the earlier rule applies.
-Not covered: an etcd with `--snapshot-catchup-entries` below 1,000. Five members are covered only by the argument, and no test rolls a real member back at that moment.
+Not covered: an etcd with `--snapshot-catchup-entries` below 1,000. Five members are covered only by the argument. The bound on the log's growth [was not enough](snapshot-hides-etcd-rollback.md).
 
 **Cost.** One more connection per controller and member. A new leader waits up to 1 s for a silent member that it needs. An `etcd grpc-proxy` in front of each member would hide restarts, and is not supported.
 
