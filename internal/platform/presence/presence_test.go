@@ -35,18 +35,21 @@ func TestAnswerComesFromTheQueriedAddress(t *testing.T) {
 	require.True(t, Probe(t.Context(), net.JoinHostPort("127.0.0.2", port), "host-0"))
 }
 
-// serveDNS makes every name resolve to the IPv4 addresses until the test ends.
-func serveDNS(t *testing.T, addresses ...[4]byte) {
-	server, err := (&net.ListenConfig{}).ListenPacket(t.Context(), "udp", "127.0.0.1:0")
-	require.NoError(t, err)
-	previous := net.DefaultResolver
+// TestMain replaces the resolver once, since the goroutines of a Probe read it also after their test has ended.
+func TestMain(m *testing.M) {
+	serveDNS([4]byte{127, 0, 0, 2}, [4]byte{127, 0, 0, 3})
+	m.Run()
+}
+
+// serveDNS makes every name resolve to the IPv4 addresses.
+func serveDNS(addresses ...[4]byte) {
+	server, err := (&net.ListenConfig{}).ListenPacket(context.Background(), "udp", "127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return (&net.Dialer{}).DialContext(ctx, "udp", server.LocalAddr().String())
 	}}
-	t.Cleanup(func() {
-		net.DefaultResolver = previous
-		require.NoError(t, server.Close())
-	})
 	go func() {
 		for datagram := make([]byte, maxDatagramBytes); ; {
 			var message dnsmessage.Message
@@ -68,7 +71,6 @@ func serveDNS(t *testing.T, addresses ...[4]byte) {
 }
 
 func TestEachAddressOfANameIsQueried(t *testing.T) {
-	serveDNS(t, [4]byte{127, 0, 0, 2}, [4]byte{127, 0, 0, 3})
 	for _, address := range []string{"127.0.0.2:0", "127.0.0.3:0"} {
 		socket, err := Listen(t.Context(), address)
 		require.NoError(t, err)
