@@ -672,6 +672,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A new VM took a wave's reserved memory](bugs/waves/failover-frees-reservation.md)
 - [A failover hid a lost VM from its wave](bugs/waves/failover-hides-lost-vm.md)
 - [A failover made a healthy patched host a suspect](bugs/waves/failover-makes-healthy-host-suspect.md)
+- [After a restore and a failover, the end of a hook was refused](bugs/waves/failover-refuses-adopted-hook.md)
 - [A failover to an earlier release dropped a wave's guards](bugs/waves/failover-to-old-leader-drops-wave-guards.md)
 - [`host confirm-down` accepts a host whose agent is silent (fixed unless it is isolated)](bugs/waves/frozen-host-is-confirmed-down.md)
 - [A group's budget overflowed the leader's stack](bugs/waves/group-budget-overflows-leader-stack.md)
@@ -959,12 +960,14 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Test of the fixes to exports, imports, clones and revocations](measurements/test-of-export-and-revocation-fixes.md)
 - [A test of the controller's changes for large fleets](measurements/test-of-fleet-fixes.md)
 - [A test of QEMU and libvirt guests at their limits](measurements/test-of-guests-at-limits.md)
+- [A test of the last fixes to UEFI guests, imports, exports and revocations](measurements/test-of-guests-fixes.md)
 - [A test of the fixes to hosts: launchers, confirmations, late mounts and record rebuilds](measurements/test-of-host-fixes.md)
 - [A test of the fixes to libvirt domains and saved images](measurements/test-of-libvirt-fixes.md)
 - [A test of the operator's tools at their limits](measurements/test-of-operations-at-limits.md)
 - [Test of the overload fixes](measurements/test-of-overload-fixes.md)
 - [A test of the fixes to pauses, clones, zero runs and the start of attempts](measurements/test-of-pause-fixes.md)
 - [A test of the fixes to permits, drains and waves](measurements/test-of-permit-fixes.md)
+- [A test of the fixes of recoveries and returned directories](measurements/test-of-recovery-fixes.md)
 - [Test of the restart fixes](measurements/test-of-restart-fixes.md)
 - [A test of the later fixes of restores and restarts](measurements/test-of-restore-and-restart-fixes.md)
 - [Test of the fixes around restores](measurements/test-of-restore-fixes.md)

@@ -53,14 +53,14 @@ The hypervisor withheld CPU time in each commit's first run, and the release's f
 
 ## After the overload fixes
 
-[The manual](../../docs/performance.md#waves-of-stand-in-guests) has the alternating runs of de0fd9e0. `brownout` and `full-host` are unchanged.
+In alternating runs of de0fd9e0, `brownout` and `full-host` were unchanged.
 **`slow-tail` is worse than on 49cfade5:** its bystanders have a p99 of 318 ms instead of 272 to 278, and 5.4% of its requests take over 200 ms instead of 3.4%.
 The budget is kept, because without it one scan leaves every host at a second per read for good.
 
 ## After the later store fixes
 
 The same method. The hypervisor withheld 715, 114 and 1 s of CPU time in the release's runs, and 120, 4 and 1 s in the others, so only the third runs compare.
-The release's first storm was invalid. `slow-tail` and `brownout` were not run again, although the steering of reads has changed.
+The release's first storm was invalid.
 
 | Scenario | Figure | 49cfade5 | ba9328a6 |
 |---|---|---|---|
@@ -73,3 +73,8 @@ The release's first storm was invalid. `slow-tail` and `brownout` were not run a
 | | I/O stall | 1,863, 72, 39 | 130, 46, 38 |
 | | Request latency | 1,672, 47, 17 | 99, 31, 21 |
 | | Longest request | 2,831, 110, 60 | 243, 141, 92 |
+
+## After the last overload fixes
+
+[The manual](../../docs/performance.md#waves-of-stand-in-guests) has three undisturbed alternating runs of 17e3c547. `many-to-few` has no request over 200 ms and takes at most 7% longer than on 49cfade5, and `brownout` is unchanged.
+**`slow-tail`'s share of requests over 200 ms has risen again, from 5.4% to 7.0%.** Its bystanders' p99 is still 318 ms. The steering of reads has changed since de0fd9e0, but the cause was not traced.

@@ -7,7 +7,7 @@
 | No term ends at 40,000 hosts | Met for a backup, a rolling restart of one build, the first two minutes with a third of the store nodes dead, and the first nine minutes after a power cut. | [The runs](fleet-outages.md) |
 | The wave's own share on separate machines | At most 0.02% of the requests, and a pause p99 of 44 to 53 ms | [The slowest machine, and the kernel](wave-share.md) |
 | Pre-copy keeps a share beside a bulk writer | Met for guests from 256 MiB, beside steady writes | [The three causes](../bugs/agent/bulk-writer-starves-precopy.md) |
-| `slow-tail` keeps its figures | Missed: 5.4% of its requests take over 200 ms, not 3.4% | [The budget of extra reads](../decisions/overload-recovery.md) |
+| `slow-tail` keeps its figures | Missed: 7.0% of its requests take over 200 ms, not 3.4% | [The budget of extra reads](../decisions/overload-recovery.md) explains 5.4%. The rest came with later commits, and is not traced. |
 | 40 ms of CPU time before a pause, and `storm-mixed` in 15 s | Missed: about 60 ms, and 41 to 47 s. `storm-full` was not run. | [One machine launches about 110 VMMs a second, and the load takes 29 of 32 cores](../decisions/handoff-cpu-time.md). |
 | Unsynchronized `storm-large-disks` has no request over 200 ms | Met in three runs on 32 cores | |
 | `full-host` in 4 s, with a stall p99 of 12 ms | Missed: 5 to 6.7 s, and 15 to 21 ms | Its CPU time alone is 3.8 s of all 32 vCPUs. |
