@@ -1,6 +1,7 @@
 package domainxml
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,6 +52,7 @@ func TestARestoreIsRefusedOnlyForWhatCanBeCorrected(t *testing.T) {
 	text := formatTestDomain(t)
 	for _, test := range []struct{ old, replacement, expected string }{
 		{GetSocketPath(2), "/run/other.sock", ""},
+		{GetSocketPath(2), "/run/drainless/disk-0000000000000002.sock", fmt.Sprintf("expected %q", GetSocketPath(2))},
 		{`queue_size="128"`, `queue_size="64"`, ""},
 		{` queues="2"`, "", ""},
 		{`enabled="yes"`, `enabled="no"`, "needs <reconnect"},

@@ -86,10 +86,18 @@ func (d *Domain) CheckSpec(spec *apiv1.VmSpec, isRestore bool) error {
 	}
 	unused := slices.Clone(spec.Disks)
 	for _, disk := range d.Devices.Disks {
-		if disk.Source == nil || disk.Source.VHostUser == nil || disk.Source.VHostUser.UNIX == nil || filepath.Dir(disk.Source.VHostUser.UNIX.Path) != SocketDirectory {
+		if disk.Source == nil || disk.Source.VHostUser == nil || disk.Source.VHostUser.UNIX == nil {
 			continue
 		}
 		socket := disk.Source.VHostUser.UNIX
+		if filepath.Dir(socket.Path) != SocketDirectory {
+			// A restore would take a disk with a misspelled directory for a removed one, and QEMU would wait for its socket forever.
+			expectedPath := filepath.Join(SocketDirectory, filepath.Base(socket.Path))
+			if slices.ContainsFunc(unused, func(other *apiv1.DiskSpec) bool { return GetSocketPath(other.Id) == expectedPath }) {
+				return fmt.Errorf("a disk has the socket %.200q, expected %q", socket.Path, expectedPath)
+			}
+			continue
+		}
 		index := slices.IndexFunc(unused, func(other *apiv1.DiskSpec) bool { return GetSocketPath(other.Id) == socket.Path })
 		if index < 0 {
 			return fmt.Errorf("the socket %.200q is repeated, or is no disk of VM %q", socket.Path, spec.Name)
