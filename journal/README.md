@@ -233,6 +233,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A node could try a silent controller twice in a row](bugs/controller/silent-controller-is-tried-twice.md)
 - [Adding two controllers to a single one ended its quorum](bugs/controller/single-controller-grown-to-three.md)
 - [One controller with a slow disk prevented every election](bugs/controller/slow-disk-controller-blocks-election.md)
+- [A snapshot hid the rollback of an external etcd's leader](bugs/controller/snapshot-hides-etcd-rollback.md)
 - [The reports of written snapshots exhausted the controllers](bugs/controller/snapshot-reports-exhaust-leader.md)
 - [A snapshot that was deleted during a maintenance came back as unknown](bugs/controller/snapshot-rotation-revives-deleted-snapshot.md)
 - [Without a leader, stalled disks raised no alert](bugs/controller/stalled-disks-raise-no-alert-without-leader.md)
@@ -349,6 +350,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [After a restore of the controllers, the leader never heard of the hosts' saved images](bugs/libvirt/restore-drops-reports-of-saved-images.md)
 - [A restore of the controllers excluded each rebooted host that ran a domain](bugs/libvirt/restore-refuses-rebooted-libvirt-host.md)
 - [A confirmation of the records stranded every saved domain](bugs/libvirt/restore-strands-saved-domain.md)
+- [A restore with a misspelled socket directory hung](bugs/libvirt/restore-with-wrong-socket-hangs.md)
 - [A restore of the controllers outdated an image after two snapshots](bugs/libvirt/restored-records-lack-snapshots-of-saved-domain.md)
 - [A resume without the lease ran a released source beside its destination](bugs/libvirt/resume-without-lease-runs-two-copies.md)
 - [A domain could not return to the host that it had just left](bugs/libvirt/return-meets-previous-migration.md)
@@ -605,6 +607,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A segment whose snapshots held more than its size was rebalanced without end](bugs/store/snapshots-make-moves-endless.md)
 - [A source that is rolled back to before a joint version](bugs/store/source-rolled-back-before-joint-version.md)
 - [After a short stall, reads wait for a slow replica for as long as it is slow](bugs/store/stall-ends-hedging-of-slow-replica.md)
+- [A stalled VM no longer named the path MTU](bugs/store/stall-omits-path-mtu.md)
 - [A start that was stopped before its guest ran made the disk's positions inexact](bugs/store/stopped-start-loses-exact-positions.md)
 - [`store remove` ignored disks without a record](bugs/store/store-remove-ignores-orphans.md)
 - [Transient read errors made a recovery overwrite intact blocks](bugs/store/transient-read-error-loses-blocks.md)
@@ -957,22 +960,26 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [Health and permits in the simulation's random runs](measurements/simulation-of-health-and-permits.md)
 - [A test of the fixes to the agent, exports and revocations](measurements/test-of-agent-and-tools-fixes.md)
 - [A test of the core at its limits](measurements/test-of-core-at-limits.md)
+- [A test of the external etcd's fixes](measurements/test-of-etcd-fixes.md)
 - [Test of the fixes to exports, imports, clones and revocations](measurements/test-of-export-and-revocation-fixes.md)
 - [A test of the controller's changes for large fleets](measurements/test-of-fleet-fixes.md)
 - [A test of QEMU and libvirt guests at their limits](measurements/test-of-guests-at-limits.md)
 - [A test of the last fixes to UEFI guests, imports, exports and revocations](measurements/test-of-guests-fixes.md)
-- [A test of the fixes to hosts: launchers, confirmations, late mounts and record rebuilds](measurements/test-of-host-fixes.md)
+- [The test of the fixes of `host confirm-down` and of reboot permits](measurements/test-of-host-fixes.md)
 - [A test of the fixes to libvirt domains and saved images](measurements/test-of-libvirt-fixes.md)
 - [A test of the operator's tools at their limits](measurements/test-of-operations-at-limits.md)
 - [Test of the overload fixes](measurements/test-of-overload-fixes.md)
 - [A test of the fixes to pauses, clones, zero runs and the start of attempts](measurements/test-of-pause-fixes.md)
 - [A test of the fixes to permits, drains and waves](measurements/test-of-permit-fixes.md)
+- [Test of pre-copy's channels beside a bulk writer](measurements/test-of-precopy-channel-fixes.md)
 - [A test of the fixes of recoveries and returned directories](measurements/test-of-recovery-fixes.md)
+- [A test of restores without a disk, of ingress qdiscs and of the retry of a return](measurements/test-of-removed-disk-and-retry-fixes.md)
 - [Test of the restart fixes](measurements/test-of-restart-fixes.md)
 - [A test of the later fixes of restores and restarts](measurements/test-of-restore-and-restart-fixes.md)
 - [Test of the fixes around restores](measurements/test-of-restore-fixes.md)
 - [A test of the stamp, the frozen source, the frozen agent and the wait for voters](measurements/test-of-saved-image-fixes.md)
 - [Test of the store's fixes](measurements/test-of-store-fixes.md)
+- [Test of the store link and permit fixes](measurements/test-of-store-link-fixes.md)
 - [A test of the upgrade, the controllers' fixes and the simulation's oracle](measurements/test-of-upgrade-and-controller-fixes.md)
 - [A test of the fixes for QEMU and libvirt guests](measurements/test-of-virtualization-fixes.md)
 - [A test of the fixes to waves](measurements/test-of-waves-fixes.md)

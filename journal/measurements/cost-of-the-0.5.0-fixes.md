@@ -29,9 +29,9 @@ Each bug's entry has its own cost. These are the ones that a user can notice. Ex
 | `host confirm-down` finds guests without an agent | One idle launcher per ended agent whose guests still run, and UDP from the controllers |
 | Zero pages are sent without data | A guest that clears hundreds of MiB pauses for 14 to 65 ms, against at most 13 on 0.4.0. |
 | Ejected disks stay out | Two QMP commands in the pause of a VM with a hot-plugged disk, and one failed attempt after an ejection |
-| Records open after the loss of an external etcd's leader | Two commits per write batch, with several endpoints |
+| Records open after the loss of an external etcd's leader | Two commits per write batch with several endpoints, so 8 instead of 4 per migration |
 | Permits outlast a reboot | One sync before a machine is safe |
-| Refused, reset and timed-out connections are no evidence | A permit can take 15 s longer, and a link one more handshake after a timeout. |
+| Refused, reset and timed-out connections are no evidence | A permit can take 15 s longer, and a link one more handshake after a timeout. On a path that loses large packets, small requests then stall too. |
 | A recovery's plan reads the index | Up to 5 s for the plan, and again for the confirmation |
 | `--max-throttle` waits for a long stall | A guest that cannot converge is throttled about 1 s longer before its refusal. |
 
