@@ -42,7 +42,10 @@ func (s *Service) checkRefusedHostAddress(ctx context.Context, hostName, address
 	if presence.Probe(ctx, address, hostName) {
 		return newRunningGuestsError(hostName)
 	}
-	return s.checkAgentUnreachable(ctx, hostName, address, true)
+	agentResult := make(chan error, 1)
+	go func() { agentResult <- s.checkAgentUnreachable(ctx, hostName, address, true) }()
+	_, err := s.checkAgentNotFrozen(ctx, hostName, address)
+	return cmp.Or(<-agentResult, err)
 }
 
 func newRunningGuestsError(hostName string) error {

@@ -2,12 +2,14 @@ package leader
 
 import (
 	"crypto/tls"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"drainless/internal/rpc/pki"
 	"drainless/internal/rpc/pki/pkitest"
+	"drainless/internal/rpc/transport"
 )
 
 func TestAgentWithAnUntrustedCertificateIsNotDown(t *testing.T) {
@@ -26,4 +28,14 @@ func TestAgentWithAnUntrustedCertificateIsNotDown(t *testing.T) {
 	require.ErrorContains(t, err, "with a certificate that is not valid")
 	_, err = s.checkAgentNotFrozen(t.Context(), "host-1", listener.Addr().String())
 	require.NoError(t, err, "another host has taken the address")
+}
+
+func TestFrozenAgentIsNotDownBesideARefusedProcess(t *testing.T) {
+	credentials := pkitest.NewAuthority(t).Issue(pki.RoleController, "controller-0")
+	s := &Service{Credentials: credentials, Transport: transport.New(credentials, nil)}
+	// The kernel completes the connections that this listener never accepts.
+	listener, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.ErrorContains(t, s.checkRefusedHostAddress(t.Context(), "host-0", listener.Addr().String()), "its agent is frozen")
+	require.NoError(t, listener.Close())
 }
