@@ -6,6 +6,8 @@
 
 **Cause.** Both admissions named the old copy's grant as superseded, rightly at that time. A node keeps such an entry from current records for its whole boot, so another restart should end the stall, as in [the related bug](restored-admission-supersedes-running-owner.md).
 
-**Not fixed.** Restored records cannot show that the start never wrote, so lowering this entry would widen the [loss of K18](k18-superseded-owner-verifies-replica.md). Whether the stall also arises without a restore was not shown.
+**Not fixed.** Restored records cannot show that the start never wrote, so lowering this entry would widen the [loss of K18](k18-superseded-owner-verifies-replica.md).
 
-**Test.** `TestAdmissionCanBeCorrectedIfAWronglyConfirmedHostKeepsItsVM` is an expected failure.
+**It needs neither a restore nor a start.** Seeds 100056496 and 100063094 at 8b16106f have no restore. The second has no `vm start` either: after `host confirm-down`, the grant of the open migration counts as the latest. A build that ignores superseded grants passes both, and fails `TestSupersededOwnerVerifiesNoReplicaThatLostItsSuccessorsFence`. Lowering the entry only when records that were never restored take the old owner back was not tried.
+
+**Tests.** `TestAdmissionCanBeCorrectedIfAWronglyConfirmedHostKeepsItsVM` and `TestAdmissionCanBeCorrectedIfAWronglyConfirmedSourceKeepsItsVM` are expected failures.
