@@ -114,12 +114,14 @@ func (s *segment) repairReplay(source *pair, peerWatermark vdisk.Version, block 
 }
 
 // countDamagedBlocks returns Report.DamagedBlockCount.
-func (s *segment) countDamagedBlocks() uint64 {
-	lackingBlockCount := 0
+func (s *segment) countDamagedBlocks() uint64 { return uint64(len(s.corrupt) + s.countLackingBlocks()) }
+
+// countLackingBlocks returns the highest voterSearch.lackingBlockCount.
+func (s *segment) countLackingBlocks() (blockCount int) {
 	for _, result := range s.search.voters {
-		lackingBlockCount = max(lackingBlockCount, result.lackingBlockCount)
+		blockCount = max(blockCount, result.lackingBlockCount)
 	}
-	return uint64(len(s.corrupt) + lackingBlockCount)
+	return blockCount
 }
 
 // hasSearchedVoters reports whether two voters have no intact copy of any damaged block.

@@ -230,6 +230,9 @@ func (s *segment) saveConfig(config *vdisk.SegmentConfig, next metadata) error {
 	if !s.config.IsJoint() {
 		s.ownerActivity.time = s.node.config.Now()
 	}
+	if s.countLackingBlocks() > 0 {
+		s.lag.markBehind() // Until a catch-up under config has counted them again.
+	}
 	s.config, s.isCopyBlocked, s.missing, s.search.voters = *config, false, missingBlocks{}, nil
 	s.cuts.all = s.node.engine.ListCuts(s.key)
 	s.applyMembership()
