@@ -12,6 +12,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`migration cancel` succeeded for a VM that had moved or was lost](bugs/agent/cancel-of-abandoned-attempt-succeeds.md)
 - [A changed header left the replicas of a block different](bugs/agent/changed-header-on-replay.md)
 - [The memory channels added a round trip to the pause](bugs/agent/channels-add-round-trip-to-pause.md)
+- [Consecutive migrations stall a slow disk (open)](bugs/agent/consecutive-migrations-stall-slow-disk.md)
 - [A panicked guest was paused in every attempt to an old host](bugs/agent/crashed-guest-cannot-move-to-old-host.md)
 - [A damaged record was reported as a restore of the controllers](bugs/agent/damaged-record-blocks-stop-and-restart.md)
 - [A damaged record and a silent VMM made the agent kill the only copy](bugs/agent/damaged-record-destroys-guest.md)
@@ -552,6 +553,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A replay that exceeds the free space stalls its disk](bugs/store/migration-replay-fills-store.md)
 - [Moves gave a healthy disk's quorum to nodes that its host could not reach](bugs/store/moves-leave-host-without-quorum.md)
 - [A voter that its host reached only with small packets counted as healthy](bugs/store/mtu-black-hole-gets-permit.md)
+- [A new configuration made a voter that lacked a write count as complete](bugs/store/new-configuration-forgets-lacking-blocks.md)
 - [With three failure domains, a new node got half of its share](bugs/store/new-node-in-rack-gets-no-share.md)
 - [A rebuild waited for an old agent without saying so](bugs/store/old-agent-with-stopped-disk-blocks-rebuild.md)
 - [Under a backup of 0.4.0, a recovery that was given up still replaced the later one](bugs/store/old-backup-leaves-recoveries-unordered.md)
@@ -559,7 +561,9 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [A stopped disk waited for one absent node after 64 restarts of another](bugs/store/old-stopped-disk-waits-for-one-node.md)
 - [A node was released although another's packets did not reach an idle host](bugs/store/one-way-cut-gets-permit.md)
 - [An accepted `disk import --overwrite` overwrote a part of the disk and then failed at 80%](bugs/store/overwrite-import-stops-at-bulk-limit.md)
+- [A running owner cannot verify a new voter that has never answered it (open)](bugs/store/owner-lacks-position-of-new-voter.md)
 - [Unaligned zero ranges behind a waiting replay filled the store nodes](bugs/store/partial-zeroes-bypass-replay-bound.md)
+- [A store node may stop while another voter has yet to catch up](bugs/store/permit-precedes-catch-up.md)
 - [Positions lost by order or merge, and an interrupted import](bugs/store/positions-lost-by-order-or-merge.md)
 - [The promotion of a dead learner stalled a segment with two complete replicas](bugs/store/promotion-of-dead-learner-stalls-segment.md)
 - [A few seconds of read errors excluded files from compaction until a restart](bugs/store/read-errors-stop-compaction.md)
@@ -717,6 +721,7 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [`vm reboot` stopped a VM that no host could start](bugs/waves/reboot-is-not-refused-without-host.md)
 - [`vm reboot` during a wave lost the VM](bugs/waves/rebooted-vm-loses-reservation.md)
 - [`disk recover` put a quorum on nodes that were safe to stop](bugs/waves/recovery-uses-released-machines.md)
+- [A frozen agent was confirmed down beside a refused process](bugs/waves/refusal-hides-frozen-agent.md)
 - [A refused agent turned off the checks of `host confirm-down`](bugs/waves/refused-agent-hides-guests.md)
 - [A reinstalled machine had no quorum check](bugs/waves/reinstalled-machine-defeats-quorum-check.md)
 - [A host with large labels was refused during its hook](bugs/waves/release-mark-exceeds-hello-limit.md)
@@ -930,15 +935,19 @@ Design decisions, past bugs and earlier measurements. `make generate` writes thi
 - [What the fixes of release 0.5.0 cost](measurements/cost-of-the-0.5.0-fixes.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
 - [What the fixes of release 0.3.0 cost](measurements/costs-of-0.3.0.md)
+- [The final check of release 0.5.0](measurements/final-check-of-0.5.0.md)
+- [The final record of clients' requests](measurements/final-check-of-request-records.md)
 - [The final test of clients and connectors](measurements/final-test-of-clients.md)
 - [The final test of the core](measurements/final-test-of-core.md)
 - [The last test of the operator's tools](measurements/final-test-of-operator-tools.md)
+- [Final test of the upgrade from 0.4.0](measurements/final-test-of-the-upgrade.md)
 - [The first steps for line rate and storms](measurements/first-speed-steps.md)
 - [Does a large fleet's leader keep its term in an outage?](measurements/fleet-outages.md)
 - [The control plane at 40,000 hosts](measurements/fleet-scale.md)
 - [The controllers with the real fleet's disks](measurements/full-fleet.md)
 - [Measuring a migration's I/O stall in production](measurements/io-stall.md)
 - [The guest's gap under libvirt](measurements/libvirt-gap.md)
+- [Liveness violations in four million simulated handoffs](measurements/liveness-in-four-million-handoffs.md)
 - [Checks that were loosened for busy machines](measurements/loosened-checks.md)
 - [The one report of lost writes in a guest, and 3 of 39 migrations](measurements/lost-writes-in-a-guest.md)
 - [The goals for overload, and what stands in the way](measurements/overload-goals.md)
