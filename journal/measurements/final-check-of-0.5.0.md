@@ -7,11 +7,22 @@ Unless a row says otherwise, everything ran at 4ee8f4af, at once, at load averag
 |---|---|
 | The 171 scripts of this release's bugs | 166 pass unchanged. The other five pass as copies, below. |
 | The 123 scripts of earlier bugs, at 10534fbb | 120 pass unchanged. The other three pass as copies, below. |
-| 37 variants of the earlier reproductions | 36 pass. **`store-down-with-packet-loss` failed**, with 14 of 45,174 requests over 200 ms, where it allows 10. The longest took 213 ms. In two other runs its control was too slow. |
+| 37 variants of the earlier reproductions | 36 pass. `store-down-with-packet-loss` failed, with 14 of 45,174 requests over 200 ms, where it allows 10. It passes on an idle machine, below. |
 | The independent nemesis, seeds 9201 to 9210 | Nine pass. 9209 counted nine guest processes for ten running VMs. All ten then migrated live, so its cache of process ids is suspected. |
 | `tools/audit/run --seed 4102` | No promise was broken in its 22 stages. The four `paced` stages missed their latency limits, and passed with seed 4103 at a load of about 100. |
 | 20,000 seeds of the wave test from 950,000, and of the restore generator from 4,500,000 | All pass. |
 | 4,131,921 simulated handoffs from seed 100,000,000, at 8b16106f | **13 violations**, and no lost write or second running copy. [Seven are stalls](liveness-in-four-million-handoffs.md). Six are permits or health beside a voter that lacked a write: two are fixed by c211de43, and four are [open](../bugs/store/permit-precedes-catch-up.md). |
+
+At c211de43 the 28 scripts about the store pass again. Another 723,127 handoffs from seed 101,000,000 had two violations with the message of that open bug, 101006707 and 101008359. They were not traced.
+
+## One store node down, with 1% loss
+
+Three alternating runs on an idle machine, with about 36,000 requests each. All pass, but **the tail is longer than the release's.** The cause was not traced.
+
+| | 49cfade5 | c211de43 |
+|---|---|---|
+| Requests over 200 ms | 0, 0, 0 | 1, 0, 4 |
+| Longest request, in ms | 128, 130, 84 | 205, 125, 211 |
 
 ## Scripts that need a copy
 
